@@ -1,6 +1,6 @@
 # Overwrites of the longest keys take a store above its memory
 
-**Open.** Release 0.3.0 has it too.
+**Fixed in 0.5.0.** Releases 0.3.0 and 0.4.0 have it.
 
 **Found by** a model's independent test of the feeds' memory.
 
@@ -31,7 +31,7 @@ Each changes only RocksDB's options, and so no format. One run each, on a satura
 | The same | 10,000 | 495, and 9 refusals |
 | The same, with text keys | 6,000 | 161 |
 
-None was kept, since none bounds the memory, and each costs every store something:
+None was kept then, since none bounds the memory, and each costs every store something:
 
 - Larger blocks enlarge every cold read, and only divide the growth.
 - Without pinning, every read of a table needs further cache lookups. That cost was not measured.
@@ -41,6 +41,19 @@ None was kept, since none bounds the memory, and each costs every store somethin
 The peak at 10,000 transactions was not profiled. From RocksDB's source, the likely cause is a compaction within level 0. It is chosen while level 0 is below a twentieth of the
 base level, and never cuts its output. The table of a replica's snapshot is not cut either, and `reserve_memory` does not count its index.
 
-**What could fix it.** The upper bound with a logger that drops that warning, no pinning, and a limit on those two uncut tables.
+## Fix
 
-**Test.** `tests/processes/limits/long_keys_exceed_store_memory.py` is expected to fail.
+One rule: an index counts toward the size that ends its table, uncompressed.
+
+| Table | What ends it |
+| --- | --- |
+| A compaction's output | `target_file_size_is_upper_bound`. The engine writes `LOG` itself, and drops the warning for each file |
+| The output of a compaction within level 0 | `max_compaction_bytes`, now at most four buffers. Indexes are no longer compressed, so the input's size includes them |
+| A flush | The buffer's size includes `estimate_table_index_bytes` of each entry |
+| A replica's snapshot | `reserve_memory` adds the same estimate, and a table above the limit goes through the buffer |
+
+No index is pinned any more, and a pack is at least four times as long as its key.
+
+The price is disk space for such keys: about 10 KB for each version of 4,096 zero bytes, until it is collected.
+
+**Tests.** `indexes_of_overwritten_long_keys_stay_within_the_memory`, and `tests/processes/limits/long_keys_exceed_store_memory.py`.

@@ -1,5 +1,6 @@
 //! Reads of the changes to a key range, in timestamp order.
 
+use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -20,7 +21,7 @@ use crate::view::View;
 /// A page has at most one version for this many bytes of its limit, besides its last transaction's.
 /// A version with a longer key counts as that key.
 const ASSUMED_VERSION_BYTES: usize = 256;
-/// RocksDB looks up this many keys together. It also bounds what is read beyond a page's limit.
+/// RocksDB looks up this many keys together.
 const VERSIONS_PER_LOOKUP: usize = 32;
 /// The seeks in one group take as long as visiting this many entries.
 const STEPS_PER_GROUP: usize = 100;
@@ -53,13 +54,12 @@ impl EarliestVersions {
         Self { from, to, capacity_bytes, estimated_bytes, max_bytes, versions, key_bytes }
     }
 
-    fn is_in_interval(&self, version_key: &[u8]) -> bool {
-        let commit_ts = get_commit_ts(version_key);
+    fn is_in_interval(&self, commit_ts: Timestamp) -> bool {
         self.from < commit_ts && commit_ts <= self.to
     }
 
     fn add_version(&mut self, version_key: &[u8]) {
-        if self.is_in_interval(version_key) {
+        if self.is_in_interval(get_commit_ts(version_key)) {
             let start = self.key_bytes.len();
             self.key_bytes.extend_from_slice(version_key);
             self.versions.push((get_commit_ts(version_key), start..self.key_bytes.len()));
@@ -121,11 +121,7 @@ impl View<'_> {
         let step_count =
             self.find_changes(&Bounds::from_range(VERSION_SPACE, range), shard, &mut versions);
         let version_keys = versions.list_keys();
-        let lookups = version_keys.chunks(VERSIONS_PER_LOOKUP);
-        let mut parts = lookups
-            .inspect(|_| self.record_progress())
-            .flat_map(|keys| self.read_parts(keys))
-            .peekable();
+        let mut parts = self.iterate_parts(&version_keys, byte_limit).peekable();
         let mut writes = Vec::new();
         let mut page_bytes = 0;
         while let Some(mut write) = parts.next() {
@@ -140,6 +136,43 @@ impl View<'_> {
             }
         }
         ChangePage { writes, to: versions.to, step_count }
+    }
+
+    /// Is [`Self::read_parts`] for keys in any order, of which the caller takes about `byte_limit`.
+    ///
+    /// No block is cached, so the versions of one block should be read together. After the first lookup has
+    /// shown their sizes, as many as the page probably takes are therefore read in key order.
+    fn iterate_parts<'a>(
+        &'a self,
+        mut version_keys: &'a [&'a [u8]],
+        byte_limit: usize,
+    ) -> impl Iterator<Item = CommittedWrite> + 'a {
+        let (mut read_count, mut read_bytes, mut is_estimate_usable) = (0, 0_usize, true);
+        let read_window = move || {
+            let mean_bytes = read_bytes.checked_div(read_count).filter(|_| is_estimate_usable);
+            let key_count =
+                mean_bytes.map_or(0, |it| byte_limit.saturating_sub(read_bytes) / it.max(1));
+            let key_count = key_count.saturating_add(VERSIONS_PER_LOOKUP).min(version_keys.len());
+            let (mut window, mut parts, mut window_bytes) =
+                (version_keys[..key_count].to_vec(), Vec::new(), 0);
+            window.sort_unstable();
+            for keys in window.chunks(VERSIONS_PER_LOOKUP) {
+                if window_bytes / 2 > byte_limit {
+                    is_estimate_usable = false;
+                    return Some(Vec::new());
+                }
+                self.record_progress();
+                let start = parts.len();
+                parts.extend(self.read_parts(keys));
+                window_bytes +=
+                    parts[start..].iter().map(CommittedWrite::count_bytes).sum::<usize>();
+            }
+            parts.sort_by_key(|part| part.commit_ts);
+            (read_count, read_bytes) = (read_count + key_count, read_bytes + window_bytes);
+            version_keys = &version_keys[key_count..];
+            (key_count > 0).then_some(parts)
+        };
+        iter::from_fn(read_window).flatten()
     }
 
     /// Returns the number of steps.
@@ -180,17 +213,17 @@ impl View<'_> {
             if !buffer.may_have_versions(versions.from, versions.to) {
                 continue;
             }
-            buffer.visit_versions(bounds, |key, version| {
+            for entry in buffer.iterate_entries(bounds, false) {
                 step_count += 1;
+                let (key, version) = (entry.get_key(), entry.get_value());
                 let is_in_shard = || {
                     let get_hash = || decode_partition_hash(version).or_abort(directory);
                     shard == Shard::ALL || shard.contains_change(|| get_user_key(key), get_hash)
                 };
-                // Reading the version is a cache miss, so its timestamp is compared first.
-                if versions.is_in_interval(key) && is_in_shard() {
+                if versions.is_in_interval(entry.get_commit_ts()) && is_in_shard() {
                     versions.add_version(key);
                 }
-            });
+            }
             versions.discard_latest();
         }
         step_count
@@ -204,12 +237,9 @@ impl View<'_> {
             visit(Timestamp::from_physical_ms(get_bucket_end_ms(bucket)), byte_count);
         }
         let bounds = Bounds::from_range(VERSION_SPACE, &KeyRange::default());
-        for buffer in self.iterate_buffers() {
-            buffer.visit_versions(&bounds, |key, version| {
-                if get_commit_ts(key) > from {
-                    visit(get_commit_ts(key), (key.len() + version.len()) as u64);
-                }
-            });
+        let versions = self.iterate_buffers().flat_map(|it| it.iterate_entries(&bounds, false));
+        for entry in versions.filter(|entry| entry.get_commit_ts() > from) {
+            visit(entry.get_commit_ts(), (entry.get_key().len() + entry.get_value().len()) as u64);
         }
     }
 
@@ -234,12 +264,11 @@ impl View<'_> {
 
     /// Decodes the buffered version that has exactly this key.
     fn read_buffered<T>(&self, key: &[u8], decode: impl Fn(&[u8]) -> T + Copy) -> Option<T> {
-        let decode_exact = |found: &[u8], version: &[u8]| (found == key).then(|| decode(version));
         let commit_ts = get_commit_ts(key);
         self.iterate_buffers()
             .filter(|buffer| buffer.may_have_versions(commit_ts.previous(), commit_ts))
-            .inspect(|buffer| buffer.sort_partition(key))
-            .find_map(|buffer| buffer.find_version(key, decode_exact)?)
+            .find_map(|buffer| buffer.find_value(key))
+            .map(decode)
     }
 
     /// Returns each version that has not been collected, as a write of one mutation.

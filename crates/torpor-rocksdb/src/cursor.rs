@@ -4,17 +4,19 @@ use std::cell::Cell;
 use std::path::Path;
 
 use rocksdb::{DBRawIterator, ErrorKind, ReadTier};
-use torpor_engine::Version;
 use torpor_proto::Timestamp;
 
 use crate::error::OrAbort;
 use crate::format::{
-    EngineKey, append_timestamp, decode_version, get_commit_ts, get_row_end, get_row_prefix,
+    EngineKey, FormatError, append_timestamp, get_commit_ts, get_row_end, get_row_prefix,
 };
 use crate::options::BLOCK_BYTES;
 
 /// After this many steps within one row, a seek is cheaper than further steps.
 const MAX_STEPS: usize = 16;
+
+/// Takes a version's key and value.
+pub type Decoder<T> = fn(&[u8], &[u8]) -> Result<T, FormatError>;
 
 /// Sees the data as of its creation.
 pub struct Cursor<'a> {
@@ -50,10 +52,10 @@ impl<'a> Cursor<'a> {
         if is_reverse { self.iterator.seek_to_last() } else { self.iterator.seek_to_first() }
     }
 
-    /// Returns the current version, if it is of the row with `row_prefix`.
-    pub fn get_version(&self, row_prefix: &[u8]) -> Option<Version> {
+    /// Decodes the current version, if it is of the row with `row_prefix`.
+    pub fn get_version<T>(&self, row_prefix: &[u8], decode: Decoder<T>) -> Option<T> {
         let (key, version) = self.get_entry().filter(|(key, _)| key.starts_with(row_prefix))?;
-        Some(decode_version(key, version).or_abort(self.directory))
+        Some(decode(key, version).or_abort(self.directory))
     }
 
     /// Moves forward to the first entry at or above `target`, and returns about how many bytes it has read.
@@ -71,27 +73,33 @@ impl<'a> Cursor<'a> {
     }
 
     /// Moves past the current row. Returns its prefix and its newest version at or below `read_ts`.
-    pub fn take_row(
+    pub fn take_row<T>(
         &mut self,
         read_ts: Timestamp,
         is_reverse: bool,
-    ) -> Option<(EngineKey, Option<Version>)> {
+        decode: Decoder<T>,
+    ) -> Option<(EngineKey, Option<T>)> {
         let row_prefix = EngineKey::from_slice(get_row_prefix(self.get_entry()?.0));
         let version = if is_reverse {
-            self.retreat_past(&row_prefix, read_ts)
+            self.retreat_past(&row_prefix, read_ts, decode)
         } else {
-            self.advance_past(&row_prefix, read_ts)
+            self.advance_past(&row_prefix, read_ts, decode)
         };
         Some((row_prefix, version))
     }
 
-    fn advance_past(&mut self, row_prefix: &[u8], read_ts: Timestamp) -> Option<Version> {
+    fn advance_past<T>(
+        &mut self,
+        row_prefix: &[u8],
+        read_ts: Timestamp,
+        decode: Decoder<T>,
+    ) -> Option<T> {
         let mut newest = None;
         for _ in 0..MAX_STEPS {
             match self.get_entry().filter(|(key, _)| key.starts_with(row_prefix)) {
                 None => return newest,
                 Some((key, version)) if newest.is_none() && get_commit_ts(key) <= read_ts => {
-                    newest = Some(decode_version(key, version).or_abort(self.directory));
+                    newest = Some(decode(key, version).or_abort(self.directory));
                 }
                 Some(_) => {}
             }
@@ -99,24 +107,29 @@ impl<'a> Cursor<'a> {
         }
         if newest.is_none() {
             self.iterator.seek(append_timestamp(row_prefix, read_ts));
-            newest = self.get_version(row_prefix);
+            newest = self.get_version(row_prefix, decode);
         }
         self.iterator.seek(get_row_end(row_prefix));
         newest
     }
 
-    fn retreat_past(&mut self, row_prefix: &[u8], read_ts: Timestamp) -> Option<Version> {
+    fn retreat_past<T>(
+        &mut self,
+        row_prefix: &[u8],
+        read_ts: Timestamp,
+        decode: Decoder<T>,
+    ) -> Option<T> {
         let mut newest = None;
         for _ in 0..MAX_STEPS {
             match self.get_entry().filter(|(key, _)| key.starts_with(row_prefix)) {
                 None => return newest,
                 Some((key, _)) if get_commit_ts(key) > read_ts => {}
-                Some(_) => newest = self.get_version(row_prefix),
+                Some(_) => newest = self.get_version(row_prefix, decode),
             }
             self.iterator.prev();
         }
         self.iterator.seek(append_timestamp(row_prefix, read_ts));
-        newest = self.get_version(row_prefix);
+        newest = self.get_version(row_prefix, decode);
         self.iterator.seek_for_prev(row_prefix);
         newest
     }

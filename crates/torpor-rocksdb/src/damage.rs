@@ -1,12 +1,13 @@
 //! Finds the damaged file where RocksDB's error names none, or an intact one.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{env, fs};
 
 use rocksdb::{DB, IngestExternalFileOptions, Options};
 use tempfile::TempDir;
 
 const CURRENT_FILE: &str = "CURRENT";
+const SCRATCH_PREFIX: &str = "TORPOR-SCRATCH-";
 /// No record of a MANIFEST crosses the boundary of a block.
 pub const BLOCK_BYTES: usize = 32 << 10;
 
@@ -17,11 +18,13 @@ pub struct TableOpener {
 }
 
 impl TableOpener {
-    /// Returns `None` if the system's temporary directory cannot hold a database.
-    pub fn new(mut options: Options) -> Option<Self> {
+    /// Returns `None` if neither the system's temporary directory nor the engine's can hold a database.
+    pub fn new(mut options: Options, engine_directory: &Path) -> Option<Self> {
         options.create_if_missing(true);
-        let directory = tempfile::tempdir().ok()?;
-        Some(Self { database: DB::open(&options, directory.path()).ok()?, _directory: directory })
+        [&env::temp_dir(), engine_directory].into_iter().find_map(|parent| {
+            let directory = TempDir::with_prefix_in(SCRATCH_PREFIX, parent).ok()?;
+            Some(Self { database: DB::open(&options, &directory).ok()?, _directory: directory })
+        })
     }
 
     /// Reads the table's properties, its index and, with a filter policy in the options, its filter. It
@@ -30,6 +33,15 @@ impl TableOpener {
         let mut options = IngestExternalFileOptions::default();
         options.set_allow_global_seqno(false);
         self.database.ingest_external_file_opts(&options, vec![path, path])
+    }
+}
+
+/// Removes what a crash has left of each [`TableOpener`]. A failure costs only a few KiB.
+pub fn remove_scratch_directories(engine_directory: &Path) {
+    for entry in fs::read_dir(engine_directory).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().starts_with(SCRATCH_PREFIX) {
+            let _ = fs::remove_dir_all(entry.path());
+        }
     }
 }
 
@@ -48,7 +60,7 @@ pub fn find_damaged_file(directory: &Path, message: &str) -> Option<PathBuf> {
     if message.contains(".sst") || message.starts_with("IO error") {
         return None;
     }
-    let opener = TableOpener::new(Options::default())?;
+    let opener = TableOpener::new(Options::default(), directory)?;
     let is_damaged =
         |path: &PathBuf| opener.open_table(path).is_err_and(|it| message.contains(it.as_ref()));
     let paths = fs::read_dir(directory).ok()?.flatten().map(|entry| entry.path());

@@ -3,6 +3,7 @@
 //! Memtables of all families reach the disk together, so a crash keeps a prefix of the updates.
 //! RocksDB can flush them at any time, so every prefix must be a valid state.
 
+mod flush;
 mod reads;
 mod tables;
 
@@ -26,22 +27,18 @@ use torpor_proto::{Timestamp, codec};
 
 pub use self::reads::CacheUse;
 use crate::OpenError;
-use crate::buffer::WriteBuffer;
-use crate::damage::{check_manifest_record_types, find_manifest_path};
+use crate::damage::{check_manifest_record_types, find_manifest_path, remove_scratch_directories};
 use crate::deleted_spans::DeletedSpans;
 use crate::directory_sync::is_directory_sync_blocked;
 use crate::error::{OrAbort, is_out_of_space, is_write_stall};
 use crate::filter::{FilterFactory, FilterState};
-use crate::format::{
-    VERSION_SPACE, decode_partition_hash, encode_deletion_key, encode_region_key, get_commit_ts,
-    get_first_try_ms, is_deletion,
-};
-use crate::garbage::ProbeWriter;
-use crate::ingestion::remove_unfinished_tables;
+use crate::hit_rate::HitRate;
+use crate::info_log::create_info_logger;
 use crate::log_pages::lacks_only_log_pages;
 use crate::marker::{Marker, read_marker, write_marker};
 use crate::options::{MemoryBudget, build_database_options, build_family_options};
-use crate::pack::PackWriter;
+use crate::repeated_scans::RepeatedScans;
+use crate::table_file::remove_unfinished_tables;
 use crate::table_link::restore_ingested_table;
 use crate::torn_manifest::cut_torn_record;
 
@@ -81,6 +78,9 @@ pub struct Database {
     db: DB,
     pub budget: MemoryBudget,
     pub deleted_spans: DeletedSpans,
+    pub repeated_scans: RepeatedScans,
+    get_hit_rate: HitRate,
+    pub scan_hit_rate: HitRate,
     pub filter_state: Arc<FilterState>,
     /// The last flush that is durable as a whole.
     complete_flush_number: AtomicU64,
@@ -109,6 +109,7 @@ impl Database {
             filter_state.durable_range_safe_points.raise_to(&marker.range_safe_points);
         }
         let mut options = build_database_options(budget);
+        options.set_info_logger(create_info_logger(directory));
         options.create_if_missing(marker.is_none());
         let cache = Cache::new_hyper_clock_cache(budget.block_cache_bytes, 0);
         let families = Family::VARIANTS.iter().map(|&family| {
@@ -128,6 +129,7 @@ impl Database {
         check_manifest_record_types(&manifest_path)?;
         restore_ingested_table(directory, &options)?;
         // They may hold the space that RocksDB needs to open.
+        remove_scratch_directories(directory);
         remove_unfinished_tables(directory)
             .map_err(|source| OpenError::Io { path: path(), source })?;
         let may_create_families = marker.is_none() || lacks_only_log_pages(&options, directory);
@@ -146,6 +148,9 @@ impl Database {
             db,
             budget,
             deleted_spans: DeletedSpans::new(budget.buffer_bytes),
+            repeated_scans: RepeatedScans::new(budget.block_cache_bytes),
+            get_hit_rate: HitRate::default(),
+            scan_hit_rate: HitRate::default(),
             filter_state,
             complete_flush_number: expected_number.into(),
             applied_batch_count: 0.into(),
@@ -191,49 +196,6 @@ impl Database {
     /// from every flush number, and rises with every update.
     pub fn create_group_number(&self) -> u64 {
         1 << 63 | self.db.latest_sequence_number()
-    }
-
-    /// Makes `buffer` and every earlier update durable. `summary` includes `buffer`.
-    pub fn store_buffer(&self, buffer: &WriteBuffer, summary: Summary) {
-        self.deleted_spans.prepare_flush(buffer);
-        let mut updater = self.start_updates();
-        // The summary is first, so that it covers any prefix and no flush number is used twice.
-        updater.put_value(Family::Metadata, SUMMARY_KEY, &codec::encode(&summary));
-        updater.put_value(Family::Metadata, PARTIAL_FLUSH_KEY, &[]);
-        let mut probes = ProbeWriter::new(self, buffer.get_memory_bytes());
-        let mut changes = PackWriter::new(Family::Changes, summary.flush_number);
-        let mut retry_records = PackWriter::new(Family::RetryRecords, summary.flush_number);
-        let mut version_bytes = 0;
-        buffer.visit_entries(|key, value| {
-            if key[0] != VERSION_SPACE {
-                return retry_records.add_entry(&mut updater, get_first_try_ms(key), key, value);
-            }
-            if is_deletion(value) {
-                updater.put_value(Family::Deletions, &encode_deletion_key(key), &[]);
-                self.deleted_spans.record_deletion(key);
-            }
-            updater.put_value(Family::Versions, key, value);
-            probes.add_version(key, value);
-            version_bytes += (key.len() + value.len()) as u64;
-            let commit_ms = get_commit_ts(key).physical_ms();
-            let partition_hash = decode_partition_hash(value).or_abort(self.get_directory());
-            changes.add_entry(&mut updater, commit_ms, key, &partition_hash.to_be_bytes());
-            changes.add_group_size(commit_ms, key.len() + value.len());
-        });
-        self.filter_state.counters.flushed_bytes.fetch_add(version_bytes, SeqCst);
-        probes.store_probes(&mut updater, summary.flush_number);
-        changes.finish_packs(&mut updater);
-        retry_records.finish_packs(&mut updater);
-        buffer.log_pages.store_pages(&mut updater);
-        // The region records are last, so that a crash keeps them only with everything else.
-        for (region, record) in buffer.copy_region_records() {
-            updater.put_value(Family::Metadata, &encode_region_key(region), &record);
-        }
-        updater.delete_key(Family::Metadata, PARTIAL_FLUSH_KEY);
-        updater.apply_batch();
-        self.flush_memtables();
-        self.peak_version_bytes.fetch_max(self.get_table_bytes(Family::Versions), SeqCst);
-        self.complete_flush_number.store(summary.flush_number, SeqCst);
     }
 
     /// RocksDB 11.8 compares each family's memtables with the ID of another family's when it waits for
@@ -348,7 +310,8 @@ mod tests {
     use torpor_proto::txn::{CommittedWrite, Mutation};
 
     use super::*;
-    use crate::format::Bounds;
+    use crate::buffer::WriteBuffer;
+    use crate::format::{Bounds, VERSION_SPACE};
 
     #[test]
     fn compaction_drops_the_garbage_on_both_sides_of_a_newly_written_file() {
@@ -361,7 +324,7 @@ mod tests {
             };
             let mut batch = torpor_engine::WriteBatch::default();
             batch.writes.extend(timestamps.map(create_write));
-            let buffer = WriteBuffer::new(flush_number, Default::default());
+            let buffer = WriteBuffer::new(flush_number);
             buffer.insert_batch(&mut batch);
             database.store_buffer(&buffer, buffer.extend_summary(Summary::default()));
         };
@@ -395,7 +358,7 @@ mod tests {
                 database.db.flush_cf_opt(database.get_handle(Family::Deletions), &options).unwrap();
             }
             let summary = Summary { flush_number, ..Summary::default() };
-            database.store_buffer(&WriteBuffer::new(flush_number, Default::default()), summary);
+            database.store_buffer(&WriteBuffer::new(flush_number), summary);
             assert!(!database.has_unflushed_memtables(), "flush {flush_number} is not durable");
         }
     }

@@ -20,8 +20,8 @@ use torpor_proto::{KeyRange, Timestamp};
 use crate::buffer::WriteBuffer;
 use crate::database::{Database, Family};
 use crate::format::{
-    Bounds, EngineKey, VERSION_SPACE, get_deleted_version_key, get_row_end, get_row_prefix,
-    is_deletion,
+    Bounds, EngineKey, VERSION_SPACE, decode_version, get_deleted_version_key, get_row_end,
+    get_row_prefix, is_deletion,
 };
 
 const DELETIONS_PER_SEED: u64 = 64;
@@ -125,8 +125,9 @@ impl DeletedSpans {
         let all_bounds = Vec::from_iter(self.spans.read().values().map(|span| span.bounds.clone()));
         for span_bounds in all_bounds {
             let (mut put_bounds, mut put_count) = (None::<Bounds>, 0);
-            buffer.visit_versions(&span_bounds, |key, version| {
-                if !is_deletion(version) {
+            for entry in buffer.iterate_entries(&span_bounds, false).enable_prefetching(1) {
+                if !is_deletion(entry.get_value()) {
+                    let key = entry.get_key();
                     let (row_prefix, end) = (get_row_prefix(key), get_row_end(get_row_prefix(key)));
                     put_count += 1;
                     if put_count <= MAX_SEPARATE_PUTS || is_seed(key) {
@@ -135,7 +136,7 @@ impl DeletedSpans {
                     let start = put_bounds.take().map_or_else(|| row_prefix.into(), |it| it.start);
                     put_bounds = Some(Bounds { start, end });
                 }
-            });
+            }
             put_bounds.inspect(|bounds| self.remove_range(bounds));
         }
     }
@@ -190,7 +191,9 @@ impl DeletedSpans {
         let mut cursor = database.open_bulk_cursor(Family::Versions, &bounds.start, &bounds.end);
         cursor.seek_to_start(is_reverse);
         let deadline = Instant::now() + WALK_DURATION;
-        while let Some((row_prefix, Some(version))) = cursor.take_row(Timestamp::MAX, is_reverse) {
+        while let Some((row_prefix, Some(version))) =
+            cursor.take_row(Timestamp::MAX, is_reverse, decode_version)
+        {
             walk.is_timed_out =
                 version.value.is_none() && walk.row_count > 0 && Instant::now() > deadline;
             if version.value.is_some() || walk.is_timed_out {

@@ -131,11 +131,11 @@ impl Batch<'_> {
     /// Removes the deletion at the start of `bounds` together with its row's older versions, and
     /// returns the number of tombstones. Returns `None` if that must wait, because a buffer holds one of them.
     fn remove_history(&mut self, bounds: &Bounds) -> Option<u64> {
-        if self.buffers.iter().any(|buffer| buffer.find_first_key(bounds).is_some()) {
+        if self.buffers.iter().any(|buffer| buffer.has_entry(bounds)) {
             return None;
         }
         let mut cursor =
-            self.storage.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
+            self.storage.database.open_bulk_cursor(Family::Versions, &bounds.start, &bounds.end);
         cursor.iterator.seek_to_first();
         if cursor.get_entry().is_none_or(|(key, _)| *key != *bounds.start) {
             // A filter or a range deletion has already removed it.

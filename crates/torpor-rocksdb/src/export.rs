@@ -7,19 +7,17 @@
 mod indexed;
 
 use std::cmp::Ordering;
-use std::{iter, mem};
+use std::mem;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use rocksdb::ReadTier;
 use torpor_proto::message::DataChunk;
 use torpor_proto::placement::GcSafePoint;
 use torpor_proto::txn::{CommittedWrite, RetryKey, RetryRecord};
 use torpor_proto::{KeyRange, Timestamp};
 
-use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;
-use crate::database::Family;
+use crate::database::{CacheUse, Family};
 use crate::error::OrAbort;
 use crate::first_entries::FirstEntries;
 use crate::format::{
@@ -173,11 +171,11 @@ impl Export<'_> {
             });
         }
         for buffer in self.view.iterate_buffers().rev() {
-            buffer.visit_retry_records(&bounds, |key, value| {
-                if end_bucket.is_none_or(|end| get_retry_rank(key).0 < end) {
-                    add_record(&mut records, key, value);
+            for entry in buffer.iterate_entries(&bounds, false).enable_prefetching(0) {
+                if end_bucket.is_none_or(|end| get_retry_rank(entry.get_key()).0 < end) {
+                    add_record(&mut records, entry.get_key(), entry.get_value());
                 }
-            });
+            }
         }
         for ((_, key), (record, record_bytes)) in records.entries {
             if !self.reserve_item(&key, record_bytes) {
@@ -199,7 +197,7 @@ impl Export<'_> {
             (position.first() == Some(&VERSION_SPACE)).then(|| get_row_prefix(position))?;
         let version_key = append_timestamp(row_prefix, self.version_points.get_point(position));
         let oldest_needed =
-            self.view.find_version(&version_key, ReadTier::All, &mut None).ok()??;
+            self.view.find_version(&version_key, CacheUse::Bypass, &mut None).ok()??;
         (oldest_needed.commit_ts > get_commit_ts(position)).then(|| row_prefix.into())
     }
 
@@ -228,10 +226,14 @@ impl Export<'_> {
         };
         let mut layers = vec![flushed_writes];
         for buffer in view.iterate_buffers() {
-            let mut remaining = bounds.clone();
-            let take_write =
-                move || take_buffered_write(view, buffer, &mut remaining, since, until);
-            layers.push(Box::new(iter::from_fn(take_write)));
+            let entries =
+                buffer.iterate_entries(&bounds, false).inspect(|_| view.record_progress());
+            let selected =
+                entries.filter(|it| since < it.get_commit_ts() && it.get_commit_ts() <= until);
+            layers.push(Box::new(selected.map(|entry| {
+                let write = decode_write(entry.get_key(), entry.get_value());
+                (entry.get_key().into(), Some(write.or_abort(view.database.get_directory())))
+            })));
         }
         let merged = layers.into_iter().kmerge_by(|left, right| left.0 < right.0);
         let mut started_row = EngineKey::new();
@@ -342,29 +344,5 @@ impl Iterator for FlushedWrites<'_> {
                 return write;
             }
         }
-    }
-}
-
-fn take_buffered_write(
-    view: &View,
-    buffer: &WriteBuffer,
-    remaining: &mut Bounds,
-    since: Timestamp,
-    until: Timestamp,
-) -> Option<KeyedWrite> {
-    loop {
-        view.record_progress();
-        let key = buffer.find_first_key(remaining)?;
-        if get_commit_ts(&key) > until {
-            remaining.start = append_timestamp(get_row_prefix(&key), until);
-            continue;
-        }
-        if get_commit_ts(&key) > since {
-            remaining.start.clone_from(&key);
-            remaining.start.push(0);
-            let write = buffer.find_version(&key, decode_write).expect("a buffer only grows");
-            return Some((key, Some(write.or_abort(view.database.get_directory()))));
-        }
-        remaining.start = get_row_end(get_row_prefix(&key));
     }
 }

@@ -16,7 +16,7 @@ use bytes::{Buf, BufMut};
 use smallvec::SmallVec;
 use torpor_engine::Version;
 use torpor_proto::expiry::Expiry;
-use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey, RetryRecord};
+use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey, RetryRecord, TxnHeader};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, Value, codec};
 
 pub const SAMPLE_SPACE: u8 = b'g';
@@ -26,6 +26,8 @@ pub const RETRY_SPACE: u8 = b'r';
 pub const SURVEY_SPACE: u8 = b'u';
 pub const VERSION_SPACE: u8 = b'v';
 pub const TIMESTAMP_BYTES: usize = 8;
+/// What precedes the user value in a version without origin and expiry.
+pub const USUAL_HEADER_BYTES: usize = 33;
 
 const TERMINATOR: [u8; 2] = [0, 1];
 const DELETE_KIND: u8 = 0;
@@ -79,19 +81,24 @@ impl Bounds {
     }
 }
 
-fn join_key(space: u8, user_key: &[u8], suffix: &[u8]) -> EngineKey {
-    let mut key = EngineKey::with_capacity(1 + user_key.len() + TERMINATOR.len() + suffix.len());
-    key.push(space);
+/// Passes the parts of a key to `append`.
+fn write_key(space: u8, user_key: &[u8], suffix: &[u8], mut append: impl FnMut(&[u8])) {
+    append(&[space]);
     if user_key.contains(&0) {
-        for &byte in user_key {
-            key.push(byte);
-            key.extend((byte == 0).then_some(u8::MAX));
+        for segment in user_key.split_inclusive(|byte| *byte == 0) {
+            append(segment);
+            append(if segment.ends_with(&[0]) { &[u8::MAX] } else { &[] });
         }
     } else {
-        key.extend_from_slice(user_key);
+        append(user_key);
     }
-    key.extend_from_slice(&TERMINATOR);
-    key.extend_from_slice(suffix);
+    append(&TERMINATOR);
+    append(suffix);
+}
+
+fn join_key(space: u8, user_key: &[u8], suffix: &[u8]) -> EngineKey {
+    let mut key = EngineKey::with_capacity(1 + user_key.len() + TERMINATOR.len() + suffix.len());
+    write_key(space, user_key, suffix, |part| key.extend_from_slice(part));
     key
 }
 
@@ -111,12 +118,17 @@ fn split_key<const N: usize>(key: &[u8]) -> Option<(Key, [u8; N])> {
 }
 
 /// Returns the last 8 bytes of `key`, which every key has.
-fn get_last_integer(key: &[u8]) -> u64 {
+pub fn get_last_integer(key: &[u8]) -> u64 {
     u64::from_be_bytes(*key.last_chunk().expect("every engine key ends with an integer"))
 }
 
 pub fn encode_version_key(user_key: &[u8], commit_ts: Timestamp) -> EngineKey {
     join_key(VERSION_SPACE, user_key, &(!commit_ts.0).to_be_bytes())
+}
+
+pub fn append_version_key(user_key: &[u8], commit_ts: Timestamp, output: &mut Vec<u8>) {
+    let suffix = (!commit_ts.0).to_be_bytes();
+    write_key(VERSION_SPACE, user_key, &suffix, |part| output.extend_from_slice(part));
 }
 
 pub fn decode_user_key(version_key: &[u8]) -> Result<Key, FormatError> {
@@ -165,6 +177,35 @@ pub fn encode_version_start(flush_number: u64, header: &[u8], mutation: &Mutatio
     remaining.put_u64(flush_number);
     remaining.put_u16(header.len().try_into().expect("MAX_ORIGIN_BYTES bounds the header"));
     start
+}
+
+/// Encodes the versions of one flush or table.
+pub struct VersionEncoder {
+    flush_number: u64,
+    header: Vec<u8>,
+}
+
+impl VersionEncoder {
+    pub fn new(flush_number: u64) -> Self {
+        Self { flush_number, header: Vec::with_capacity(2 * USUAL_HEADER_BYTES) }
+    }
+
+    /// Applies to the following versions.
+    pub fn set_header(&mut self, header: &TxnHeader) {
+        self.header.clear();
+        codec::encode_into(header, &mut self.header);
+    }
+
+    pub fn append_version(&mut self, mutation: &Mutation, output: &mut Vec<u8>) {
+        let header_bytes = self.header.len();
+        if let Some(expiry) = mutation.get_expiry() {
+            self.header.extend_from_slice(&expiry.to_bytes());
+        }
+        output.extend_from_slice(&encode_version_start(self.flush_number, &self.header, mutation));
+        output.extend_from_slice(&self.header);
+        output.extend_from_slice(mutation.value().map_or(&[], |value| value));
+        self.header.truncate(header_bytes);
+    }
 }
 
 /// Returns a copy of `version` that counts as written by the flush `flush_number`.
@@ -237,11 +278,20 @@ pub fn get_deleted_version_key(deletion_key: &[u8]) -> &[u8] {
     &deletion_key[TIMESTAMP_BYTES..]
 }
 
-pub fn encode_retry_key(key: &RetryKey) -> EngineKey {
+fn encode_retry_suffix(key: &RetryKey) -> [u8; 24] {
     let mut suffix = [0; 24];
     suffix[..16].copy_from_slice(&key.id.0);
     suffix[16..].copy_from_slice(&key.first_try_ms.to_be_bytes());
-    join_key(RETRY_SPACE, &key.anchor_key, &suffix)
+    suffix
+}
+
+pub fn encode_retry_key(key: &RetryKey) -> EngineKey {
+    join_key(RETRY_SPACE, &key.anchor_key, &encode_retry_suffix(key))
+}
+
+pub fn append_retry_key(key: &RetryKey, output: &mut Vec<u8>) {
+    let suffix = encode_retry_suffix(key);
+    write_key(RETRY_SPACE, &key.anchor_key, &suffix, |part| output.extend_from_slice(part));
 }
 
 pub fn get_first_try_ms(retry_key: &[u8]) -> u64 {
@@ -271,8 +321,6 @@ pub fn decode_region_key(key: &[u8]) -> RegionId {
 
 #[cfg(test)]
 mod tests {
-    use torpor_proto::txn::TxnHeader;
-
     use super::*;
 
     #[test]

@@ -4,50 +4,42 @@
 //! covers all data, and no index entry lacks its version.
 
 use std::collections::BTreeMap;
-use std::path::Path;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
-use std::{fs, io, thread};
 
-use rocksdb::{Cache, Options, SstFileWriter};
-use tempfile::TempPath;
 use torpor_engine::{Engine, ItemCounts, TableWriter};
 use torpor_proto::message::DataChunk;
 use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{Timestamp, codec};
 
 use crate::database::{Family, Summary};
-use crate::error::{OrAbort, is_out_of_space};
 use crate::format::{
-    Bounds, EngineKey, encode_deletion_key, encode_retry_key, encode_retry_value,
-    encode_version_key, encode_version_start, get_commit_ts, get_first_try_ms, get_row_end,
-    get_row_prefix,
+    Bounds, EngineKey, VersionEncoder, encode_deletion_key, encode_retry_key, encode_retry_value,
+    encode_version_key, get_commit_ts, get_first_try_ms, get_row_end, get_row_prefix,
 };
 use crate::garbage::{KeyedSample, Sampler};
-use crate::options::{MemoryBudget, build_family_options};
+use crate::options::estimate_table_index_bytes;
 use crate::pack::{Pack, PackWriter};
 use crate::row_cache::RowHash;
 use crate::storage::{FlushState, Storage};
+use crate::table_file::TableFile;
 use crate::table_memory::TableMemory;
 
-pub const FILE_PREFIX: &str = "TORPOR-TABLE-";
 /// A table that overlaps a file of each level goes to level 0, where about 20 files stop the flushes.
-const MAX_FIRST_LEVEL_FILES: u64 = 10;
+const MAX_FIRST_LEVEL_FILES: u64 = 12;
 /// The nodes of a map that is filled in order are half empty.
 const RETRY_ENTRY_BYTES: usize = 2 * size_of::<(EngineKey, Vec<u8>)>();
 const COMPACTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
-
-/// A table file takes only its format from these, so their sizes do not matter.
-static TABLE_OPTIONS: LazyLock<Options> = LazyLock::new(|| {
-    build_family_options(Family::Versions, MemoryBudget::new(0), &Cache::new_lru_cache(0))
-});
 
 pub struct RocksTableWriter {
     storage: Arc<Storage>,
     /// Its flush number is above those of the range's removed versions, and at most those of later ones.
     summary: Summary,
-    /// `None` until the first version.
-    file: Option<TableFile>,
+    /// With the prefix of its first row. `None` until the first version.
+    file: Option<(TableFile, EngineKey)>,
+    /// The memory of the file's own index.
+    file_index_bytes: usize,
     last_key: EngineKey,
     indexes: Indexes,
     row_hashes: Vec<RowHash>,
@@ -55,12 +47,6 @@ pub struct RocksTableWriter {
     memory: TableMemory,
     counts: ItemCounts,
     has_failed: bool,
-}
-
-struct TableFile {
-    writer: SstFileWriter<'static>,
-    path: TempPath,
-    first_row: EngineKey,
 }
 
 /// What a flush would have derived from the chunks. An idle region has none of it.
@@ -74,39 +60,13 @@ struct Indexes {
     samples: Vec<KeyedSample>,
 }
 
-/// Removes the files of the tables that a crash has interrupted.
-pub fn remove_unfinished_tables(directory: &Path) -> io::Result<()> {
-    fs::read_dir(directory)?.try_for_each(|entry| match entry? {
-        entry if entry.file_name().to_string_lossy().starts_with(FILE_PREFIX) => {
-            fs::remove_file(entry.path())
-        }
-        _ => Ok(()),
-    })
-}
-
-/// Returns `None` if the disk is full, and stops the process after any other error.
-fn check_space<T>(result: Result<T, rocksdb::Error>, directory: &Path) -> Option<T> {
-    (!result.as_ref().is_err_and(is_out_of_space)).then(|| result.or_abort(directory))
-}
-
-impl TableFile {
-    fn create(directory: &Path, first_row: &[u8]) -> Option<Self> {
-        let path = match tempfile::Builder::new().prefix(FILE_PREFIX).tempfile_in(directory) {
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => return None,
-            result => result.or_abort(directory).into_temp_path(),
-        };
-        let writer = SstFileWriter::create(&TABLE_OPTIONS);
-        check_space(writer.open(&path), directory)?;
-        Some(Self { writer, path, first_row: first_row.into() })
-    }
-}
-
 impl RocksTableWriter {
     pub fn new(storage: Arc<Storage>) -> Self {
         let flush_number = storage.open_view().layers.summary.flush_number + 1;
         Self {
             summary: Summary { flush_number, ..Summary::default() },
             file: None,
+            file_index_bytes: 0,
             last_key: EngineKey::new(),
             indexes: Indexes::default(),
             row_hashes: Vec::new(),
@@ -119,18 +79,14 @@ impl RocksTableWriter {
     }
 
     fn add_writes(&mut self, writes: &[CommittedWrite]) -> Option<()> {
-        let (mut header, mut version) = (Vec::new(), Vec::new());
+        let (mut encoder, mut version) =
+            (VersionEncoder::new(self.summary.flush_number), Vec::new());
         let history_ts = self.storage.gc_safe_point.get_point().history_ts;
         for write in writes {
+            encoder.set_header(&write.header);
             for mutation in &write.mutations {
-                header.clear();
-                codec::encode_into(&write.header, &mut header);
-                header
-                    .extend(mutation.get_expiry().into_iter().flat_map(|expiry| expiry.to_bytes()));
                 version.clear();
-                version.extend(encode_version_start(self.summary.flush_number, &header, mutation));
-                version.extend_from_slice(&header);
-                version.extend_from_slice(mutation.value().map_or(&[], |value| value));
+                encoder.append_version(mutation, &mut version);
                 self.add_version(write, mutation, &version, history_ts)?;
                 self.counts.version_count += 1;
             }
@@ -151,13 +107,13 @@ impl RocksTableWriter {
             // A chunk that continues a row repeats its last deletion.
             return (is_same_row && mutation.value().is_none()).then_some(());
         }
-        let directory = self.storage.database.get_directory();
-        let file = match &mut self.file {
-            Some(file) => file,
-            file => file.insert(TableFile::create(directory, get_row_prefix(&key))?),
-        };
-        check_space(file.writer.put(&key, version), directory)?;
+        if self.file.is_none() {
+            let file = TableFile::create(self.storage.database.get_directory())?;
+            self.file = Some((file, get_row_prefix(&key).into()));
+        }
+        self.file.as_mut()?.0.append_version(&key, version)?;
         let (indexes, version_bytes) = (&mut self.indexes, key.len() + version.len());
+        self.file_index_bytes += estimate_table_index_bytes(key.len(), version_bytes);
         if is_same_row {
             let replaced_ts = Some(get_commit_ts(&self.last_key));
             indexes.samples.extend(self.sampler.select_version(&key, version_bytes, replaced_ts));
@@ -179,7 +135,8 @@ impl RocksTableWriter {
     /// No split bounds a region's retry records, or the history of one row. So the indexes can have any size.
     fn reserve_memory(&mut self) -> bool {
         let Indexes { changes, retry_record_bytes, deletions, samples, .. } = &self.indexes;
-        let own_bytes = changes.get_memory_bytes()
+        let own_bytes = self.file_index_bytes
+            + changes.get_memory_bytes()
             + retry_record_bytes
             + deletions.get_memory_bytes()
             + size_of_val(&samples[..])
@@ -189,14 +146,10 @@ impl RocksTableWriter {
 
     fn ingest_table(self) -> Option<ItemCounts> {
         let Self { storage, summary, file, last_key, indexes, row_hashes, counts, .. } = self;
-        let (database, directory) = (&storage.database, storage.database.get_directory());
-        let mut table = None;
-        if let Some(TableFile { mut writer, path, first_row }) = file {
-            check_space(writer.finish(), directory)?;
-            table = Some((
-                path,
-                Bounds { start: first_row, end: get_row_end(get_row_prefix(&last_key)) },
-            ));
+        let (database, mut table) = (&storage.database, None);
+        if let Some((file, start)) = file {
+            let end = get_row_end(get_row_prefix(&last_key));
+            table = Some((file.finish()?, Bounds { start, end }));
         }
         let error_count = database.count_background_errors();
         while database.count_files_by_level()[0] >= MAX_FIRST_LEVEL_FILES {

@@ -4,7 +4,6 @@
 //! buffer to RocksDB in key order, and derives the change index on the way.
 
 mod background;
-mod boundaries;
 mod buffer;
 mod changes;
 mod collector;
@@ -20,17 +19,20 @@ mod filter;
 mod first_entries;
 mod format;
 mod garbage;
+mod hit_rate;
 mod import_budget;
+mod info_log;
 mod ingestion;
 mod log_pages;
 mod marker;
 mod options;
 mod pack;
-mod partition;
+mod page_cache;
 mod quota_errors;
 mod range_safe_points;
 mod read_tracker;
 mod removal;
+mod repeated_scans;
 mod row_cache;
 mod scan;
 #[cfg(test)]
@@ -39,6 +41,7 @@ mod scrubber;
 mod space_use;
 mod statistics;
 mod storage;
+mod table_file;
 mod table_link;
 mod table_memory;
 mod torn_manifest;
@@ -53,7 +56,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rocksdb::ReadTier;
 use torpor_engine::{
     CacheMiss, ChangePage, Engine, FlushBacklog, HistoryReader, LogPageId, StaleItems, TableWriter,
     Version, VersionRef, WriteBatch,
@@ -69,13 +71,14 @@ use torpor_proto::{Key, KeyRange, RegionId, Timestamp, codec};
 use crate::background::BackgroundThread;
 pub use crate::background::lower_thread_priority;
 use crate::collector::{Collector, is_pass_due};
+use crate::database::CacheUse;
 pub use crate::error::OpenError;
 use crate::format::{Bounds, VERSION_SPACE, encode_retry_key, encode_version_key};
 use crate::ingestion::RocksTableWriter;
 pub use crate::marker::read_flush_number;
 pub use crate::options::{MemoryBudget, compute_max_open_files};
 use crate::read_tracker::ReadTracker;
-use crate::scan::{Scan, ScanMode};
+use crate::scan::{Scan, ScanMode, ScannedVersion};
 pub use crate::scrubber::Scrubber;
 pub use crate::space_use::SpaceUse;
 pub use crate::statistics::Statistic;
@@ -207,24 +210,24 @@ impl RocksEngine {
         read_ts: Timestamp,
         is_reverse: bool,
         mode: ScanMode,
-        visit: &mut dyn FnMut(Key, Version) -> bool,
+        mut visit: impl FnMut(Key, ScannedVersion) -> bool,
     ) -> Result<(), CacheMiss> {
         let read = (mode != ScanMode::Cached).then(|| self.reads.start_read());
         let scan = Scan::new(self.storage.open_view(), read_ts, is_reverse, mode);
-        scan.visit_rows(Bounds::from_range(VERSION_SPACE, range), read, visit)
+        scan.visit_rows(Bounds::from_range(VERSION_SPACE, range), read, &mut visit)
     }
 
     fn read_version(
         &self,
         key: &[u8],
         read_ts: Timestamp,
-        tier: ReadTier,
+        cache_use: CacheUse,
     ) -> Result<Option<Version>, CacheMiss> {
         let read_at = |timestamp| {
-            let _read = (tier == ReadTier::All).then(|| self.reads.start_read());
+            let _read = (cache_use != CacheUse::Only).then(|| self.reads.start_read());
             self.storage.open_view().find_version(
                 &encode_version_key(key, timestamp),
-                tier,
+                cache_use,
                 &mut None,
             )
         };
@@ -318,11 +321,11 @@ impl Engine for RocksEngine {
     }
 
     fn get(&self, key: &[u8], read_ts: Timestamp) -> Option<Version> {
-        self.read_version(key, read_ts, ReadTier::All).expect("only a cached read can miss")
+        self.read_version(key, read_ts, CacheUse::Fill).expect("only a cached read can miss")
     }
 
     fn get_cached(&self, key: &[u8], read_ts: Timestamp) -> Result<Option<Version>, CacheMiss> {
-        self.read_version(key, read_ts, ReadTier::BlockCache)
+        self.read_version(key, read_ts, CacheUse::Only)
     }
 
     fn visit_newest_rows(&self, keys: &[&[u8]], visit: &mut dyn FnMut(usize, Option<VersionRef>)) {
@@ -348,8 +351,10 @@ impl Engine for RocksEngine {
         is_reverse: bool,
         visit: &mut dyn FnMut(Key, Version) -> bool,
     ) {
-        self.scan_rows(range, read_ts, is_reverse, ScanMode::AllRows, visit)
-            .expect("only a cached read can miss");
+        self.scan_rows(range, read_ts, is_reverse, ScanMode::AllRows, |key, it| {
+            visit(key, it.version)
+        })
+        .expect("only a cached read can miss");
     }
 
     fn scan_live_rows(
@@ -359,7 +364,21 @@ impl Engine for RocksEngine {
         is_reverse: bool,
         visit: &mut dyn FnMut(Key, Version) -> bool,
     ) {
-        self.scan_rows(range, read_ts, is_reverse, ScanMode::LiveRows, visit)
+        self.scan_rows(range, read_ts, is_reverse, ScanMode::LiveRows, |key, it| {
+            visit(key, it.version)
+        })
+        .expect("only a cached read can miss");
+    }
+
+    fn scan_snapshot(
+        &self,
+        range: &KeyRange,
+        read_ts: Timestamp,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Version, u32) -> bool,
+    ) {
+        let visit = |key, it: ScannedVersion| visit(key, it.version, it.partition_hash);
+        self.scan_rows(range, read_ts, is_reverse, ScanMode::Snapshot, visit)
             .expect("only a cached read can miss");
     }
 
@@ -370,7 +389,12 @@ impl Engine for RocksEngine {
         is_reverse: bool,
         visit: &mut dyn FnMut(Key, Version) -> bool,
     ) -> Result<(), CacheMiss> {
-        self.scan_rows(range, read_ts, is_reverse, ScanMode::Cached, visit)
+        let hit_rate = &self.storage.database.scan_hit_rate;
+        hit_rate.should_search().then_some(()).ok_or(CacheMiss)?;
+        let visit = |key, it: ScannedVersion| visit(key, it.version);
+        let result = self.scan_rows(range, read_ts, is_reverse, ScanMode::Cached, visit);
+        hit_rate.record_search(result.is_err());
+        result
     }
 
     fn get_partition_hash(&self, key: &[u8], commit_ts: Timestamp) -> Option<u32> {

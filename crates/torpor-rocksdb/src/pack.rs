@@ -20,6 +20,8 @@ use crate::error::OrAbort;
 use crate::format::{Bounds, FormatError};
 
 const PACK_BYTES: usize = 4 << 10;
+/// A pack's key repeats that of its last entry, so the pack is at least this many times as long.
+const MIN_PACK_KEY_RATIO: usize = 4;
 
 /// A bucket spans 4,096 ms.
 pub fn get_bucket(time_ms: u64) -> u64 {
@@ -67,7 +69,7 @@ impl Pack {
     }
 
     pub fn append_entry(&mut self, key: &[u8], value: &[u8]) {
-        let shared_bytes = self.last_key.iter().zip(key).take_while(|(a, b)| a == b).count();
+        let shared_bytes = count_shared_bytes(&self.last_key, key);
         let rest = &key[shared_bytes..];
         self.entries.put_u16(shared_bytes as u16);
         self.entries.put_u16(rest.len().try_into().expect("MAX_KEY_BYTES bounds the key"));
@@ -77,6 +79,12 @@ impl Pack {
         self.last_key.truncate(shared_bytes);
         self.last_key.put_slice(rest);
     }
+}
+
+fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
+    let words = left.as_chunks::<8>().0.iter().zip(right.as_chunks().0);
+    let start = 8 * words.take_while(|(left, right)| left == right).count();
+    start + left[start..].iter().zip(&right[start..]).take_while(|(a, b)| a == b).count()
 }
 
 /// Consumes one entry of `entries`, replaces `key` with its key, and returns its value.
@@ -109,7 +117,7 @@ impl PackWriter {
         let bucket = get_bucket(time_ms);
         let pack = self.open_packs.entry(bucket).or_default();
         pack.append_entry(key, value);
-        if pack.entries.len() >= PACK_BYTES {
+        if pack.entries.len() >= PACK_BYTES.max(MIN_PACK_KEY_RATIO * key.len()) {
             let pack_key = encode_pack_key(bucket, self.flush_number, key);
             updater.put_value(self.family, &pack_key, &pack.entries);
             self.open_packs.remove(&bucket);

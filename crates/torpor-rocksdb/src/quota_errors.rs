@@ -68,5 +68,6 @@ define_functions! {
     sync_file_range(descriptor: c_int, offset: i64, length: i64, flags: c_uint) -> c_int;
     fdatasync(descriptor: c_int) -> c_int;
     close(descriptor: c_int) -> c_int;
+    link(old_path: *const c_char, new_path: *const c_char) -> c_int;
     rename(old_path: *const c_char, new_path: *const c_char) -> c_int;
 }

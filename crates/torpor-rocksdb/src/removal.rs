@@ -82,7 +82,8 @@ impl Storage {
     fn rewrite_uncovered_puts(&self, updater: &mut Updater, removed_keys: &BTreeSet<EngineKey>) {
         let Some(bounds) = find_row_bounds(removed_keys) else { return };
         let flush_number = self.open_view().layers.summary.flush_number + 1;
-        let mut cursor = self.database.open_cursor(Family::Versions, &bounds.start, &bounds.end);
+        let mut cursor =
+            self.database.open_bulk_cursor(Family::Versions, &bounds.start, &bounds.end);
         for row_prefix in removed_keys.iter().map(|key| get_row_prefix(key)).dedup() {
             cursor.iterator.seek(row_prefix);
             let mut is_uncovered = false;

@@ -3,39 +3,60 @@
 use std::cell::Cell;
 use std::iter;
 
+use smallvec::SmallVec;
 use torpor_engine::{CacheMiss, Version};
 use torpor_proto::{Key, Timestamp};
 
-use crate::buffer::WriteBuffer;
-use crate::cursor::Cursor;
+use crate::buffer::{Entry, WriteBuffer};
+use crate::cursor::{Cursor, Decoder};
 use crate::database::{CacheUse, Family};
 use crate::deleted_spans::DeletedSpan;
 use crate::error::OrAbort;
 use crate::format::{
-    Bounds, EngineKey, append_timestamp, decode_row_key, decode_version, get_row_end,
-    get_row_prefix,
+    Bounds, EngineKey, append_timestamp, decode_partition_hash, decode_row_key, decode_version,
+    get_row_end, get_row_prefix,
 };
 use crate::read_tracker::TrackedRead;
-use crate::view::{View, pick_newest};
+use crate::view::View;
 
-const MIN_CHUNK_ROWS: usize = 16;
-const MAX_CHUNK_ROWS: usize = 1024;
-const MAX_CHUNK_BYTES: usize = 256 << 10;
 /// A longer scan adds only this much to the block cache.
 const MAX_CACHED_BYTES: usize = 512 << 10;
 /// A scan without disk I/O gives up after about this many rows of one layer, visible or not.
 const MAX_INLINE_ROWS: usize = 256;
 
-/// A row prefix, and the row's newest visible version in one layer.
-type LayerRow = (EngineKey, Option<Version>);
+/// A row prefix, and the row's newest visible version in the database.
+type FlushedRow = (EngineKey, Option<ScannedVersion>);
+
+pub struct ScannedVersion {
+    pub version: Version,
+    /// Zero except in [`ScanMode::Snapshot`].
+    pub partition_hash: u32,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ScanMode {
+    /// Adds to the block cache only if the scan is repeated.
     AllRows,
     /// Can omit deletions.
     LiveRows,
+    /// Is `LiveRows` with the partition hashes, and caches as `AllRows` does.
+    Snapshot,
     /// Is `LiveRows` without disk I/O, and with bounded work.
     Cached,
+}
+
+impl ScanMode {
+    fn get_decoder(self) -> Decoder<ScannedVersion> {
+        match self {
+            Self::Snapshot => |key, version| {
+                let partition_hash = decode_partition_hash(version)?;
+                Ok(ScannedVersion { version: decode_version(key, version)?, partition_hash })
+            },
+            _ => |key, version| {
+                Ok(ScannedVersion { version: decode_version(key, version)?, partition_hash: 0 })
+            },
+        }
+    }
 }
 
 pub struct Scan<'a> {
@@ -72,10 +93,16 @@ impl<'a> Scan<'a> {
         &self,
         bounds: Bounds,
         read: Option<TrackedRead>,
-        visit: &mut dyn FnMut(Key, Version) -> bool,
+        visit: &mut dyn FnMut(Key, ScannedVersion) -> bool,
     ) -> Result<(), CacheMiss> {
-        let cache_use = if self.mode == ScanMode::Cached { CacheUse::Only } else { CacheUse::Fill };
-        let mut layers: Vec<Box<dyn Iterator<Item = LayerRow>>> = vec![Box::new(FlushedRows {
+        let repeated_scans = &self.view.database.repeated_scans;
+        let may_be_bulk = matches!(self.mode, ScanMode::AllRows | ScanMode::Snapshot);
+        let cache_use = match self.mode {
+            ScanMode::Cached => CacheUse::Only,
+            _ if may_be_bulk && !repeated_scans.is_repeated(&bounds) => CacheUse::Bypass,
+            _ => CacheUse::Fill,
+        };
+        let mut flushed_rows = FlushedRows {
             scan: self,
             remaining: bounds.clone(),
             cursor: None,
@@ -83,30 +110,61 @@ impl<'a> Scan<'a> {
             cache_use,
             row_count: 0,
             byte_count: 0,
-        })];
-        for buffer in self.view.iterate_buffers() {
-            layers.push(Box::new(self.iterate_buffered_rows(buffer, bounds.clone())));
+        };
+        let result = self.merge_rows(&mut flushed_rows, &bounds, read, visit);
+        if may_be_bulk {
+            let byte_count = flushed_rows.byte_count;
+            repeated_scans.record_scan(&bounds, byte_count, byte_count <= MAX_CACHED_BYTES);
         }
-        let mut layers = Vec::from_iter(layers.into_iter().map(Iterator::peekable));
+        result
+    }
+
+    fn merge_rows(
+        &self,
+        flushed_rows: &mut FlushedRows,
+        bounds: &Bounds,
+        read: Option<TrackedRead>,
+        visit: &mut dyn FnMut(Key, ScannedVersion) -> bool,
+    ) -> Result<(), CacheMiss> {
+        let (cache_use, mut flushed_rows) = (flushed_rows.cache_use, flushed_rows.peekable());
+        let iterate_rows = |buffer| self.iterate_buffered_rows(buffer, bounds).peekable();
+        let mut buffers =
+            SmallVec::<[_; 2]>::from_iter(self.view.iterate_buffers().map(iterate_rows));
         let (database, mut row_cursor) = (self.view.database, None);
-        while !self.has_missed.get() {
+        loop {
             read.iter().for_each(TrackedRead::record_progress);
-            let heads = layers.iter_mut().filter_map(|layer| Some(&layer.peek()?.0[..]));
+            let flushed_head = flushed_rows.peek().map(|row| &row.0[..]);
+            if self.has_missed.get() {
+                return Err(CacheMiss);
+            }
+            let heads =
+                buffers.iter_mut().filter_map(|rows| Some(get_row_prefix(rows.peek()?.get_key())));
+            let heads = heads.chain(flushed_head);
             let Some(row_prefix) = (if self.is_reverse { heads.max() } else { heads.min() }) else {
                 break;
             };
             let row_prefix = EngineKey::from_slice(row_prefix);
-            let rows =
-                layers.iter_mut().filter_map(|layer| layer.next_if(|row| row.0 == row_prefix));
-            let mut newest = pick_newest(rows.map(|row| row.1));
+            let mut newest = flushed_rows.next_if(|row| row.0 == row_prefix).and_then(|row| row.1);
+            for rows in &mut buffers {
+                if let Some(entry) = rows.next_if(|it| *get_row_prefix(it.get_key()) == *row_prefix)
+                    && newest
+                        .as_ref()
+                        .is_none_or(|it| it.version.commit_ts <= entry.get_commit_ts())
+                {
+                    let version = self.mode.get_decoder()(entry.get_key(), entry.get_value());
+                    newest = Some(version.or_abort(database.get_directory()));
+                }
+            }
             // A buffer can hold an older version of a row whose deletion was skipped.
-            if newest.as_ref().is_some_and(|version| version.commit_ts < self.skipped_ts.get())
+            if let Some(ScannedVersion { version, .. }) = &newest
+                && version.commit_ts < self.skipped_ts.get()
                 && self.view.has_buffered_row(&row_prefix)
+                && let version_key = append_timestamp(&row_prefix, self.read_ts)
+                && let Some(flushed) =
+                    database.find_version(&version_key, cache_use, &mut row_cursor)?
+                && flushed.commit_ts > version.commit_ts
             {
-                let version_key = append_timestamp(&row_prefix, self.read_ts);
-                let flushed =
-                    database.find_version(&version_key, cache_use.get_tier(), &mut row_cursor)?;
-                newest = pick_newest([newest, flushed]);
+                newest = Some(ScannedVersion { version: flushed, partition_hash: 0 });
             }
             let decode_key = || decode_row_key(&row_prefix).or_abort(database.get_directory());
             if newest.is_some_and(|version| !visit(decode_key(), version)) {
@@ -116,38 +174,23 @@ impl<'a> Scan<'a> {
         if self.has_missed.get() { Err(CacheMiss) } else { Ok(()) }
     }
 
-    /// Lists the visible rows of `buffer`. They are copied in chunks of growing length, so that a short
-    /// scan copies few that it does not return, and a long one rarely searches or locks.
-    fn iterate_buffered_rows(
-        &self,
-        buffer: &WriteBuffer,
-        mut remaining: Bounds,
-    ) -> impl Iterator<Item = LayerRow> {
-        let directory = self.view.database.get_directory();
-        let mut row_limit = MIN_CHUNK_ROWS;
-        let mut has_more = true;
-        let read_chunk = move || {
-            if has_more && self.mode == ScanMode::Cached && row_limit > MAX_INLINE_ROWS {
+    /// Yields the newest visible version of each row of `buffer`.
+    fn iterate_buffered_rows<'b>(
+        &'b self,
+        buffer: &'b WriteBuffer,
+        bounds: &Bounds,
+    ) -> impl Iterator<Item = Entry<'b>> + use<'a, 'b> {
+        let entries = buffer.iterate_entries(bounds, self.is_reverse);
+        let (mut entries, mut row_count) = (entries.enable_prefetching(usize::MAX), 0);
+        let take_row = move || {
+            row_count += 1;
+            if self.mode == ScanMode::Cached && row_count > MAX_INLINE_ROWS {
                 self.has_missed.set(true);
                 return None;
             }
-            std::mem::take(&mut has_more).then(|| {
-                let (mut rows, mut row_count, mut byte_count) = (Vec::new(), 0, 0);
-                buffer.take_rows(&mut remaining, self.read_ts, self.is_reverse, |newest| {
-                    if let Some((key, version)) = newest {
-                        byte_count += version.len();
-                        let version = decode_version(key, version).or_abort(directory);
-                        rows.push((EngineKey::from_slice(get_row_prefix(key)), Some(version)));
-                    }
-                    row_count += 1;
-                    has_more = row_count >= row_limit || byte_count >= MAX_CHUNK_BYTES;
-                    !has_more
-                });
-                row_limit = (row_limit * 4).min(MAX_CHUNK_ROWS);
-                rows
-            })
+            entries.take_row(self.read_ts)
         };
-        iter::from_fn(read_chunk).flatten()
+        iter::from_fn(take_row).flatten()
     }
 }
 
@@ -196,8 +239,8 @@ impl<'a> FlushedRows<'a> {
         Some(())
     }
 
-    fn count_row(&mut self, (row_prefix, version): &LayerRow) {
-        let value = version.as_ref().and_then(|version| version.value.as_ref());
+    fn count_row(&mut self, (row_prefix, version): &FlushedRow) {
+        let value = version.as_ref().and_then(|it| it.version.value.as_ref());
         self.row_count += 1;
         self.byte_count += row_prefix.len() + value.map_or(0, |value| value.len());
         match self.cache_use {
@@ -214,15 +257,19 @@ impl<'a> FlushedRows<'a> {
 }
 
 impl Iterator for FlushedRows<'_> {
-    type Item = LayerRow;
+    type Item = FlushedRow;
 
-    fn next(&mut self) -> Option<LayerRow> {
+    fn next(&mut self) -> Option<FlushedRow> {
         loop {
             if self.cursor.is_none() {
                 self.cursor = self.open_cursor();
             }
             let cursor = self.cursor.as_mut()?;
-            let row = cursor.take_row(self.scan.read_ts, self.scan.is_reverse);
+            let row = cursor.take_row(
+                self.scan.read_ts,
+                self.scan.is_reverse,
+                self.scan.mode.get_decoder(),
+            );
             if cursor.has_missed() {
                 self.scan.has_missed.set(true);
                 return None;

@@ -100,7 +100,11 @@ impl Scrubber {
         };
         let (family, step_start) = (Family::VARIANTS[family_index], Instant::now());
         let end = self.read_entries(family, &start);
-        self.verify_metadata_blocks(family, &start, end.as_deref().unwrap_or(END_KEY));
+        if self.verify_metadata_blocks(family, &start, end.as_deref().unwrap_or(END_KEY)).is_none()
+        {
+            self.progress.position = Some((family_index, start));
+            return SAVE_INTERVAL.min(self.period);
+        }
         let database = &self.storage.database;
         let read_bytes =
             database.estimate_range_bytes(family, &start, end.as_deref().unwrap_or(END_KEY));
@@ -135,17 +139,16 @@ impl Scrubber {
     }
 
     /// Verifies the tables that begin in `[start, end)`. A scan reads no filter, and a get ignores a damaged
-    /// one, but a start can refuse its table.
-    fn verify_metadata_blocks(&self, family: Family, start: &[u8], end: &[u8]) {
+    /// one, but a start can refuse its table. Returns `None` if no disk has the space for that.
+    fn verify_metadata_blocks(&self, family: Family, start: &[u8], end: &[u8]) -> Option<()> {
         let (database, mut opener) = (&self.storage.database, None);
         let create_opener = || {
             let (budget, cache) = (MemoryBudget::new(STEP_BYTES), Cache::new_lru_cache(STEP_BYTES));
-            TableOpener::new(build_family_options(family, budget, &cache))
+            TableOpener::new(build_family_options(family, budget, &cache), database.get_directory())
         };
         for file in database.list_files(family) {
-            if file.start_key.is_some_and(|key| (start..end).contains(&&key[..]))
-                && let Some(opener) = opener.get_or_insert_with(create_opener)
-            {
+            if file.start_key.is_some_and(|key| (start..end).contains(&&key[..])) {
+                let opener = opener.get_or_insert_with(create_opener).as_ref()?;
                 let path = database.get_directory().join(file.name.trim_start_matches('/'));
                 let result = opener.open_table(&path);
                 if result.as_ref().is_err_and(is_damage) {
@@ -153,6 +156,7 @@ impl Scrubber {
                 }
             }
         }
+        Some(())
     }
 
     fn publish_progress(&mut self, now: SystemTime) {

@@ -90,7 +90,7 @@ impl Storage {
     pub fn open(directory: &Path, budget: MemoryBudget) -> Result<Self, OpenError> {
         let (database, summary) = Database::open(directory, budget)?;
         initialize_ledger(&database, summary.flush_number == 0);
-        let buffer = WriteBuffer::new(summary.flush_number + 1, Default::default());
+        let buffer = WriteBuffer::new(summary.flush_number + 1);
         let layers = Layers { buffers: vec![Arc::new(buffer)], summary };
         let gc_safe_point = AtomicGcSafePoint::default();
         gc_safe_point.raise_to(database.filter_state.durable_point.get_point());

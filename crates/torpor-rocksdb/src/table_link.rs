@@ -11,7 +11,7 @@ use rocksdb::{DB, Options};
 use torpor_files::{retry_until_space, sync_directory};
 
 use crate::OpenError;
-use crate::ingestion::FILE_PREFIX;
+use crate::table_file::FILE_PREFIX;
 
 /// The flush lock admits one ingestion at a time. RocksDB syncs the directory before the MANIFEST.
 pub struct TableLink {

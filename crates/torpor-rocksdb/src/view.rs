@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rocksdb::ReadTier;
 use torpor_engine::{CacheMiss, HistoryReader, Version};
 use torpor_proto::txn::RetryRecord;
 use torpor_proto::{KeyRange, RegionId, Timestamp};
 
 use crate::buffer::WriteBuffer;
 use crate::cursor::Cursor;
-use crate::database::{Database, Family};
+use crate::database::{CacheUse, Database, Family};
 use crate::error::OrAbort;
 use crate::filter::AtomicGcSafePoint;
 use crate::format::{
@@ -33,7 +32,7 @@ pub struct View<'a> {
     pub read: Option<TrackedRead<'a>>,
 }
 
-pub fn pick_newest(versions: impl IntoIterator<Item = Option<Version>>) -> Option<Version> {
+fn pick_newest(versions: impl IntoIterator<Item = Option<Version>>) -> Option<Version> {
     versions.into_iter().flatten().max_by_key(|version| version.commit_ts)
 }
 
@@ -48,18 +47,16 @@ impl<'a> View<'a> {
     }
 
     fn find_buffered_version(&self, buffer: &WriteBuffer, version_key: &[u8]) -> Option<Version> {
-        Some(
-            buffer
-                .find_version(version_key, decode_version)?
-                .or_abort(self.database.get_directory()),
-        )
+        let entry = buffer.find_version(version_key)?;
+        let version = decode_version(entry.get_key(), entry.get_value());
+        Some(version.or_abort(self.database.get_directory()))
     }
 
     /// Returns the first version at or above `version_key`, if it is of the same row.
     pub fn find_version(
         &self,
         version_key: &[u8],
-        tier: ReadTier,
+        cache_use: CacheUse,
         cursor: &mut Option<Cursor<'a>>,
     ) -> Result<Option<Version>, CacheMiss> {
         let buffers = self.iterate_buffers();
@@ -71,7 +68,7 @@ impl<'a> View<'a> {
         {
             return Ok(buffered);
         }
-        Ok(pick_newest([buffered, self.database.find_version(version_key, tier, cursor)?]))
+        Ok(pick_newest([buffered, self.database.find_version(version_key, cache_use, cursor)?]))
     }
 
     /// All keys share one iterator, and bypass the row cache, which has only newest versions.
@@ -79,15 +76,14 @@ impl<'a> View<'a> {
         let mut cursor = None;
         Box::new(move |key| {
             let version_key = encode_version_key(key, read_ts);
-            self.iterate_buffers().for_each(|buffer| buffer.sort_partition(&version_key));
-            self.find_version(&version_key, ReadTier::All, &mut cursor)
+            self.find_version(&version_key, CacheUse::Bypass, &mut cursor)
                 .expect("only a cached read can miss")
         })
     }
 
     pub fn has_buffered_row(&self, row_prefix: &[u8]) -> bool {
         let version_key = append_timestamp(row_prefix, Timestamp::MAX);
-        self.iterate_buffers().any(|buffer| buffer.find_version(&version_key, |_, _| ()).is_some())
+        self.iterate_buffers().any(|buffer| buffer.find_version(&version_key).is_some())
     }
 
     fn decode_record(&self, key: &[u8], value: &[u8]) -> RetryRecord {
@@ -97,7 +93,7 @@ impl<'a> View<'a> {
     /// Misses if no buffer has the record and the database may have it.
     pub fn find_buffered_retry_record(&self, key: &[u8]) -> Result<Option<RetryRecord>, CacheMiss> {
         let decode = |value: &[u8]| self.decode_record(key, value);
-        match self.iterate_buffers().find_map(|buffer| buffer.find_retry_record(key, decode)) {
+        match self.iterate_buffers().find_map(|buffer| buffer.find_value(key)).map(decode) {
             None if get_first_try_ms(key) <= self.layers.summary.max_first_try_ms => Err(CacheMiss),
             record => Ok(record),
         }
@@ -120,18 +116,15 @@ impl<'a> View<'a> {
     pub fn has_buffered_data(&self, range: &KeyRange) -> bool {
         let [versions, records] =
             [VERSION_SPACE, RETRY_SPACE].map(|it| Bounds::from_range(it, range));
-        self.iterate_buffers().any(|buffer| {
-            let mut has_record = false;
-            buffer.visit_retry_records(&records, |_, _| has_record = true);
-            has_record || buffer.find_first_key(&versions).is_some()
-        })
+        self.iterate_buffers()
+            .any(|buffer| buffer.has_entry(&versions) || buffer.has_entry(&records))
     }
 
     pub fn has_flushed_data(&self, range: &KeyRange) -> bool {
         let [versions, records] =
             [VERSION_SPACE, RETRY_SPACE].map(|it| Bounds::from_range(it, range));
         let mut cursor =
-            self.database.open_cursor(Family::Versions, &versions.start, &versions.end);
+            self.database.open_bulk_cursor(Family::Versions, &versions.start, &versions.end);
         cursor.iterator.seek_to_first();
         let mut has_data = cursor.get_entry().is_some();
         let first_bucket = get_bucket(self.gc_safe_point.get_point().first_try_ms);

@@ -58,6 +58,8 @@ fn run_test_in_child_process(test_name: &str, directory: &Path) -> Output {
     Command::new(env::current_exe().unwrap())
         .args(["--exact", test_name, "--nocapture"])
         .env(DIRECTORY_VARIABLE, directory)
+        // As in a container with a read-only root.
+        .env("TMPDIR", directory.join("absent"))
         .current_dir(directory)
         .output()
         .unwrap()

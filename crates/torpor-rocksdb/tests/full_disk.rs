@@ -13,7 +13,7 @@ use rocksdb::Env;
 use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::Timestamp;
 use torpor_proto::txn::{CommittedWrite, Mutation};
-use torpor_rocksdb::{RocksEngine, read_flush_number};
+use torpor_rocksdb::{MemoryBudget, RocksEngine, read_flush_number};
 
 const MEMORY_BYTES: usize = 8 << 20;
 const VALUE_BYTES: usize = 64 << 10;
@@ -111,11 +111,22 @@ fn flush_resumes_after_enospc_during_a_write_stall() {
 
 #[test]
 fn flush_behind_compactions_without_space_is_reported_as_waiting_for_space() {
+    check_flush_behind_compactions(MemoryBudget::new(MEMORY_BYTES));
+}
+
+#[test]
+fn ingesting_flush_behind_compactions_without_space_is_reported_as_waiting_for_space() {
+    let mut budget = MemoryBudget::new(MEMORY_BYTES);
+    budget.min_ingested_bytes = 2 * VALUE_BYTES;
+    check_flush_behind_compactions(budget);
+}
+
+fn check_flush_behind_compactions(budget: MemoryBudget) {
     /// With this many files in level 0, a flush waits for a compaction.
     const FILE_COUNT: u64 = 19;
     let _guard = THREAD_POOL_LOCK.lock();
     let directory = tempfile::tempdir().unwrap();
-    let engine = Arc::new(RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap());
+    let engine = Arc::new(RocksEngine::open_with_budget(directory.path(), budget).unwrap());
     set_thread_counts(1, 0);
     for commit_ts in 1..=FILE_COUNT {
         engine.write(create_batch(0..1, commit_ts));

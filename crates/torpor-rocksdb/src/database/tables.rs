@@ -31,17 +31,24 @@ impl Database {
     /// Moves the table file at `path` into the deepest level in which it overlaps nothing, durably.
     /// Returns `false` if the disk is full. No later start then finds the table.
     pub fn ingest_versions(&self, path: &Path) -> bool {
-        // RocksDB's own flush of overlapping tombstones can return before it has ended.
-        if self.has_unflushed_updates(Family::Versions) {
-            self.flush_memtables();
-        }
         let link = match TableLink::create(self.get_directory(), path) {
             Err(error) if is_space_error(&error) => return false,
             result => result.or_abort(self.get_directory()),
         };
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(link.is_hard_link);
-        let result = self.db.ingest_external_file_opts(&options, vec![&link.path]);
+        // RocksDB's own flush of overlapping tombstones can return before it has ended.
+        options.set_allow_blocking_flush(false);
+        let result = loop {
+            if self.has_unflushed_updates(Family::Versions) {
+                self.flush_memtables();
+            }
+            match self.db.ingest_external_file_opts(&options, vec![&link.path]) {
+                // A range deletion has added a tombstone meanwhile.
+                Err(error) if error.as_ref().ends_with("External file requires flush") => {}
+                result => break result,
+            }
+        };
         if result.as_ref().is_err_and(is_out_of_space) {
             // The MANIFEST may name the table, until RocksDB resumes with a new one.
             self.wait_for_resumption();

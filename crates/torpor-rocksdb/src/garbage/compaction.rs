@@ -19,13 +19,11 @@ use crate::storage::Storage;
 const BUSY_GARBAGE_FACTOR: u64 = 4;
 /// The same while the store has no write within the history retention.
 const IDLE_GARBAGE_FACTOR: u64 = 32;
-/// The same for a range that is still written, while the store has little garbage. Such a range gains
-/// garbage again within minutes, so its compactions would rewrite its live rows continuously.
-const WRITTEN_RANGE_GARBAGE_FACTOR: u64 = 1;
-/// A store has little garbage while its uncompressed garbage times this is below its table bytes.
-const STORE_GARBAGE_FACTOR: u64 = 5;
-/// A range counts as written if the write buffer has this many of its rows.
-const MIN_BUFFERED_ROWS: usize = 16;
+/// No range that is still written is compacted while the store's uncompressed garbage times this is below its
+/// table bytes. Such a range gains garbage again within minutes, and its ordinary compactions drop much of it.
+const STORE_GARBAGE_FACTOR: u64 = 6;
+/// A range counts as written if the write buffer has this many of its versions.
+const MIN_BUFFERED_VERSIONS: usize = 16;
 /// The table bytes that compactions and surveys read, unless the disk is full.
 const BYTES_PER_SECOND: f64 = 32e6;
 /// Passes start about this often, so one pass may use the budget of this long.
@@ -55,8 +53,6 @@ struct Pass<'a> {
     storage: &'a Storage,
     points: &'a VersionPoints,
     garbage_factor: u64,
-    /// Whether `WRITTEN_RANGE_GARBAGE_FACTOR` applies.
-    spares_written_ranges: bool,
 }
 
 fn sum_sample_bytes(samples: &[KeyedSample]) -> u64 {
@@ -118,16 +114,17 @@ impl GarbageCompactor {
             let table_bytes = storage.database.get_table_bytes(Family::Versions);
             [garbage_bytes, table_bytes, select_garbage_factor(storage, points, garbage_bytes)]
         };
-        let state @ [garbage_bytes, table_bytes, garbage_factor] = get_state();
+        let state @ [.., garbage_factor] = get_state();
         if self.finished_state == state {
             return true;
         }
-        let spares_written_ranges = garbage_factor == BUSY_GARBAGE_FACTOR
-            && garbage_bytes * STORE_GARBAGE_FACTOR < table_bytes;
-        let pass = Pass { storage, points, garbage_factor, spares_written_ranges };
-        let mut has_spared_range = false;
+        let has_little_garbage = |[garbage_bytes, table_bytes, factor]: [u64; 3]| {
+            factor == BUSY_GARBAGE_FACTOR && garbage_bytes * STORE_GARBAGE_FACTOR < table_bytes
+        };
+        let pass = Pass { storage, points, garbage_factor };
+        let (mut spares_written_ranges, mut has_spared_range) = (has_little_garbage(state), false);
         for candidate in pass.list_candidates() {
-            if pass.should_spare(&candidate) {
+            if spares_written_ranges && pass.is_written(&candidate.bounds) {
                 has_spared_range = true;
                 continue;
             }
@@ -136,6 +133,7 @@ impl GarbageCompactor {
             }
             let Some(read_bytes) = pass.compact_candidate(candidate) else { return false };
             self.spend_budget(pass_start, read_bytes);
+            spares_written_ranges = spares_written_ranges || has_little_garbage(get_state());
             self.budget_time.take_if(|_| garbage_factor == u64::MAX);
         }
         // A range deletion can add samples at any time, so only a pass without a change is the last.
@@ -155,26 +153,13 @@ impl Pass<'_> {
         garbage_bytes.saturating_mul(self.garbage_factor) > table_bytes
     }
 
-    /// Returns whether the range is still written, and has too little garbage for such a range.
-    fn should_spare(&self, Candidate { bounds, garbage_bytes, .. }: &Candidate) -> bool {
-        let Storage { garbage, database, .. } = self.storage;
-        let has_retained_garbage = || {
-            let is_retained = |key: &[u8], sample: &_| !is_collectable(key, sample, self.points);
-            !garbage.list_samples(&bounds.start, &bounds.end, is_retained).is_empty()
+    fn is_written(&self, bounds: &Bounds) -> bool {
+        let is_retained = |key: &[u8], sample: &_| !is_collectable(key, sample, self.points);
+        let has_buffered_versions = |buffer: &WriteBuffer| {
+            buffer.iterate_entries(bounds, false).nth(MIN_BUFFERED_VERSIONS - 1).is_some()
         };
-        let has_buffered_rows = |buffer: &WriteBuffer| {
-            let mut row_count = 0;
-            buffer.take_rows(&mut bounds.clone(), Timestamp::MAX, false, |_| {
-                row_count += 1;
-                row_count < MIN_BUFFERED_ROWS
-            });
-            row_count == MIN_BUFFERED_ROWS
-        };
-        self.spares_written_ranges
-            && (has_retained_garbage()
-                || self.storage.open_view().iterate_buffers().any(has_buffered_rows))
-            && garbage_bytes * WRITTEN_RANGE_GARBAGE_FACTOR
-                <= database.estimate_range_bytes(Family::Versions, &bounds.start, &bounds.end)
+        !self.storage.garbage.list_samples(&bounds.start, &bounds.end, is_retained).is_empty()
+            || self.storage.open_view().iterate_buffers().any(has_buffered_versions)
     }
 
     fn remove_samples(&self, samples: &[KeyedSample]) {

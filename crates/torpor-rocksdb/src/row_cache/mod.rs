@@ -175,6 +175,19 @@ impl Shard {
         self.put_slot(hash, position.map_or(hash.get_tag(), |it| encode_slot(hash, tier, it)));
     }
 
+    /// Reuses the space of the previous row if it can, so that overwrites hardly turn the ring.
+    fn put_written_row(&mut self, hash: RowHash, row: Row) {
+        if let Some((Tier::Main, position)) = self.locate_row(hash)
+            && let ring = &mut self.rings[Tier::Main as usize]
+            && !ring.is_expiring(position)
+            && ring.overwrite_row(position, row)
+        {
+            self.put_slot(hash, encode_slot(hash, Tier::Main, position));
+        } else {
+            self.put_row(hash, Tier::Main, row);
+        }
+    }
+
     /// Passes the newest version of `key` to `read`, if it is cached.
     fn read_row<T>(
         &mut self,
@@ -215,7 +228,7 @@ impl Shard {
             self.change_count += 1;
             let is_older = |row: Row| row.version.is_none_or(|it| it.commit_ts < version.commit_ts);
             if self.find_row(hash, key).is_some_and(is_older) {
-                self.put_row(hash, Tier::Main, row);
+                self.put_written_row(hash, row);
             }
             return;
         }
@@ -227,7 +240,7 @@ impl Shard {
                 && self.find_unused_slot(hash).is_some()
         };
         if is_known || has_free_space() {
-            self.put_row(hash, Tier::Main, row);
+            self.put_written_row(hash, row);
         } else if !is_bulk {
             self.put_slot(hash, hash.get_tag());
         }
@@ -255,16 +268,12 @@ impl RowCache {
         self.get_shard(hash).lock()
     }
 
-    /// Hashes one batch of keys, and loads their shards into the CPU's cache.
-    fn hash_batch<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> HashBatch {
-        let hashes = keys.take(cpu_cache::BATCH_LENGTH).map(|key| self.hash_key(key));
-        hashes.inspect(|&hash| cpu_cache::prefetch(self.get_shard(hash))).collect()
-    }
-
     /// Loads the rows of the first batch of `keys` into the CPU's cache, and returns their hashes.
     pub fn prefetch_rows<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) -> HashBatch {
-        let hashes = self.hash_batch(keys);
+        let hashes =
+            HashBatch::from_iter(keys.take(cpu_cache::BATCH_LENGTH).map(|it| self.hash_key(it)));
         if hashes.len() > 1 {
+            hashes.iter().for_each(|&it| cpu_cache::prefetch(self.get_shard(it)));
             hashes.iter().for_each(|&it| cpu_cache::prefetch(self.lock_shard(it).get_bucket(it)));
             for &hash in &hashes {
                 let shard = self.lock_shard(hash);
@@ -331,12 +340,7 @@ impl RowCache {
             if batch.is_empty() {
                 return;
             }
-            let hashes = self.hash_batch(batch.iter().map(|row| row.key));
-            for &hash in &hashes {
-                let shard = self.lock_shard(hash);
-                cpu_cache::prefetch(shard.get_bucket(hash));
-                shard.rings[Tier::Main as usize].prefetch_end();
-            }
+            let hashes = self.prefetch_rows(batch.iter().map(|row| row.key));
             for (row, hash) in batch.drain(..).zip(hashes) {
                 self.lock_shard(hash).record_write(hash, row);
             }

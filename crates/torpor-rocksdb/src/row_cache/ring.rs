@@ -9,10 +9,12 @@ use torpor_proto::{Timestamp, cpu_cache};
 pub const MAX_POSITION: u64 = (1 << 40) - 1;
 /// The limit of a row's key and value together.
 const MAX_ROW_BYTES: usize = 2 << 10;
+/// Each row follows the size of the space that it can use.
+const SPACE_FIELD_BYTES: usize = 2;
 /// The commit timestamp, the lengths of the key and of the value, and the flags.
 const HEADER_BYTES: usize = 13;
 const EXPIRY_BYTES: usize = size_of::<Expiry>();
-const MAX_ENCODED_BYTES: usize = HEADER_BYTES + MAX_ROW_BYTES + EXPIRY_BYTES;
+const MAX_ENCODED_BYTES: usize = SPACE_FIELD_BYTES + HEADER_BYTES + MAX_ROW_BYTES + EXPIRY_BYTES;
 const HAS_VERSION: u8 = 1;
 const HAS_VALUE: u8 = 2;
 /// The expiry then follows the value.
@@ -145,11 +147,11 @@ impl Ring {
 
     /// The ring must contain `position`.
     pub fn get_row(&self, position: u64) -> Row<'_> {
-        Row::decode(self.get_bytes(position))
+        Row::decode(&self.get_bytes(position)[SPACE_FIELD_BYTES..])
     }
 
     pub fn copy_row(&self, position: u64) -> SmallVec<[u8; 2 * MAX_ROW_BYTES]> {
-        let bytes = self.get_bytes(position);
+        let bytes = &self.get_bytes(position)[SPACE_FIELD_BYTES..];
         SmallVec::from_slice(&bytes[..Row::decode(bytes).count_encoded_bytes()])
     }
 
@@ -158,8 +160,16 @@ impl Ring {
         cpu_cache::prefetch(&bytes[..bytes.len().min(PREFETCHED_BYTES)]);
     }
 
-    pub fn prefetch_end(&self) {
-        self.prefetch_row(self.end_position);
+    /// Returns whether `row` has fitted into the space of the row at `position`, which the ring must contain.
+    pub fn overwrite_row(&mut self, position: u64, row: Row) -> bool {
+        let (index, offset) = self.split_position(position);
+        let (field, space) = self.segments[index][offset..].split_at_mut(SPACE_FIELD_BYTES);
+        let fits = row.count_user_bytes() <= MAX_ROW_BYTES
+            && row.count_encoded_bytes() <= u16::from_le_bytes([field[0], field[1]]).into();
+        if fits {
+            row.encode_into(space);
+        }
+        fits
     }
 
     /// Returns the row's position, or `None` if it is too large.
@@ -167,7 +177,8 @@ impl Ring {
         if row.count_user_bytes() > MAX_ROW_BYTES {
             return None;
         }
-        let (row_bytes, segment_bytes) = (row.count_encoded_bytes(), 1 << self.segment_bits);
+        let (space_bytes, segment_bytes) = (row.count_encoded_bytes(), 1 << self.segment_bits);
+        let row_bytes = SPACE_FIELD_BYTES + space_bytes;
         let mut position = self.end_position;
         if self.split_position(position).1 + row_bytes > segment_bytes {
             position = position.next_multiple_of(segment_bytes as u64);
@@ -176,7 +187,9 @@ impl Ring {
         if index == self.segments.len() {
             self.segments.push(vec![0; segment_bytes].into());
         }
-        row.encode_into(&mut self.segments[index][offset..]);
+        let (field, space) = self.segments[index][offset..].split_at_mut(SPACE_FIELD_BYTES);
+        field.copy_from_slice(&(space_bytes as u16).to_le_bytes());
+        row.encode_into(space);
         self.end_position = position + row_bytes as u64;
         Some(position)
     }

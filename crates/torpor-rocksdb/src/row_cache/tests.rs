@@ -63,9 +63,21 @@ fn row_that_is_read_outlasts_many_turns_of_the_ring() {
     let cache = RowCache::new(CACHE_BYTES, Timestamp(1));
     read_key(&cache, b"read");
     for commit_ts in 2..10_000 {
-        write_version(&cache, b"written", &create_version(commit_ts, 300), false);
+        // The large value leaves the cache, so each fill needs new space.
+        write_version(&cache, b"written", &create_version(commit_ts, 10_000), false);
+        read_key(&cache, b"written");
         assert!(commit_ts % 100 != 0 || read_key(&cache, b"read"), "commit_ts is {commit_ts}");
     }
+}
+
+#[test]
+fn overwrites_of_one_row_evict_no_other() {
+    let cache = RowCache::new(CACHE_BYTES, Timestamp(1));
+    read_key(&cache, b"read");
+    for commit_ts in 2..10_000 {
+        write_version(&cache, b"written", &create_version(commit_ts, 300), false);
+    }
+    assert!(read_key(&cache, b"read"));
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! The bytes that the engine reads and writes follow the request or the change, and not the stored data.
 
+mod bulk_reads;
 mod exports;
 mod garbage;
+mod long_keys;
 mod reads;
 mod scrubbing;
 

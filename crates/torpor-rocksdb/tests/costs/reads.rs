@@ -149,7 +149,7 @@ fn bulk_scan_evicts_no_block_and_a_cached_scan_reads_no_file() {
     let read_bytes = measure_read_bytes(|| assert!(scan_cached(&range).is_err()));
     assert!(read_bytes < 1000, "read_bytes is {read_bytes}");
     for range in [&range, &KeyRange::default()] {
-        engine.scan(range, Timestamp::MAX, false, &mut |_, _| true);
+        engine.scan_live_rows(range, Timestamp::MAX, false, &mut |_, _| true);
     }
     assert!(scan_cached(&range).is_ok());
 }

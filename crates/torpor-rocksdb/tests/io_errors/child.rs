@@ -11,7 +11,7 @@ use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::message::DataChunk;
 use torpor_proto::txn::{CommittedWrite, Mutation};
 use torpor_proto::{Key, KeyRange, Timestamp};
-use torpor_rocksdb::RocksEngine;
+use torpor_rocksdb::{MemoryBudget, RocksEngine};
 
 const MEMORY_BYTES: usize = 8 << 20;
 const ROWS_PER_TABLE: u64 = 4;
@@ -81,7 +81,7 @@ fn run_operation(engine: &RocksEngine, operation: &str, directory: &Path) {
     let flag_path = env::var_os("FAULT_FLAG_PATH").unwrap();
     fs::write(&flag_path, "").unwrap();
     match operation {
-        "flush" => flush_rows(engine, NEW_ROWS, 2),
+        "flush" | "ingesting flush" => flush_rows(engine, NEW_ROWS, 2),
         "ingestion" => {
             while !ingest_rows(engine, NEW_ROWS, 2) {
                 assert_eq!(count_rows(engine, NEW_ROWS), 0, "a refused table is visible");
@@ -121,7 +121,11 @@ fn run_step() {
     if step == "hung reads" {
         return crate::hung_reads::check_each_read(&directory.join("reads"));
     }
-    let engine = RocksEngine::open(&directory.join("engine"), MEMORY_BYTES).unwrap();
+    let mut budget = MemoryBudget::new(MEMORY_BYTES);
+    if step == "ingesting flush" {
+        budget.min_ingested_bytes = 0;
+    }
+    let engine = RocksEngine::open_with_budget(&directory.join("engine"), budget).unwrap();
     if step != "restart" {
         run_operation(&engine, &step, &directory);
     }

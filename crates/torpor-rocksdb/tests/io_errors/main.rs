@@ -131,6 +131,11 @@ fn engine_survives_an_error_at_each_call_of_an_ingestion() {
 }
 
 #[test]
+fn engine_survives_an_exceeded_quota_at_each_call_of_an_ingestion() {
+    Scenario::new("ingestion", 1).inject_errors("", &[(EDQUOT, false)]);
+}
+
+#[test]
 fn engine_with_many_tables_survives_each_error_in_the_manifest_of_an_ingestion() {
     Scenario::new("ingestion", 64).fail_each_call("MANIFEST");
 }
@@ -144,6 +149,11 @@ fn engine_without_hard_links_survives_each_error_in_the_manifest_of_an_ingestion
 #[test]
 fn engine_survives_an_error_at_each_call_of_a_flush() {
     Scenario::new("flush", 1).fail_each_call("");
+}
+
+#[test]
+fn engine_survives_an_error_at_each_call_of_a_flush_that_ingests_its_table() {
+    Scenario::new("ingesting flush", 1).fail_each_call("");
 }
 
 #[test]

@@ -37,6 +37,18 @@ fn collect_rows(
     rows
 }
 
+fn collect_snapshot(
+    engine: &dyn Engine,
+    (range, read_ts, is_reverse, row_limit): &(KeyRange, Timestamp, bool, usize),
+) -> Vec<(Key, Version, u32)> {
+    let mut rows = Vec::new();
+    engine.scan_snapshot(range, *read_ts, *is_reverse, &mut |key, version, partition_hash| {
+        rows.extend(version.value.is_some().then_some((key, version, partition_hash)));
+        rows.len() < *row_limit
+    });
+    rows
+}
+
 fn collect_changes(
     engine: &dyn Engine,
     (range, from, to, byte_limit): &(KeyRange, Timestamp, Timestamp, usize),
@@ -134,6 +146,11 @@ pub fn compare_point_reads(generator: &mut Generator, engine: &dyn Engine, model
     let (is_reverse, row_limit) = (rng.random(), 1 << rng.random_range(0..10));
     let scan = (generator.generate_range(), generator.generate_read_ts(), is_reverse, row_limit);
     assert_eq!(collect_rows(engine, &scan), collect_rows(model, &scan), "scan {scan:?}");
+    assert_eq!(
+        collect_snapshot(engine, &scan),
+        collect_snapshot(model, &scan),
+        "snapshot {scan:?}"
+    );
 }
 
 pub fn compare_bulk_reads(generator: &mut Generator, engine: &dyn Engine, model: &dyn Engine) {

@@ -9,7 +9,7 @@ mod tables;
 use rand::Rng;
 use torpor_engine::{Engine, MemoryEngine};
 use torpor_proto::{KeyRange, Timestamp};
-use torpor_rocksdb::RocksEngine;
+use torpor_rocksdb::{MemoryBudget, RocksEngine};
 
 use crate::comparison::{collect_region_records, compare_bulk_reads, compare_point_reads};
 use crate::generator::Generator;
@@ -26,7 +26,10 @@ fn list_seeds(default_count: u64) -> impl Iterator<Item = u64> {
 fn run_seed(seed: u64) {
     let directory = tempfile::tempdir().unwrap();
     let mut generator = Generator::new(seed, [1, 2, 3, 5][seed as usize % 4]);
-    let mut engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+    let mut budget = MemoryBudget::new(MEMORY_BYTES);
+    // Flushes then take both ways into RocksDB.
+    budget.min_ingested_bytes = 64 << 10;
+    let mut engine = RocksEngine::open_with_budget(directory.path(), budget).unwrap();
     let mut model = MemoryEngine::new();
     let mut batches = Vec::new();
     let (mut flushed_count, mut flushed_point) = (0, generator.point);
@@ -42,7 +45,7 @@ fn run_seed(seed: u64) {
             }
             5..7 => {
                 drop(engine);
-                engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
+                engine = RocksEngine::open_with_budget(directory.path(), budget).unwrap();
                 let kept_count = collect_region_records(&engine)
                     .pop()
                     .map_or(0, |(_, count)| usize::from_be_bytes(count.try_into().unwrap()));

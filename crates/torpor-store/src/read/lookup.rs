@@ -15,8 +15,6 @@ use torpor_engine::{CachedEngine, Engine, HistoryBounds, Version};
 
 /// A scan returns after this many keys, so that deleted keys cannot make one page slow.
 const MAX_VISITED_KEYS: usize = 100_000;
-/// Selecting a key by shard costs a get, which takes as long as this many steps of a scan.
-const SHARD_LOOKUP_COST: usize = 4;
 /// A read of more keys always goes to a task, so that it does not delay the worker.
 const MAX_INLINE_KEYS: usize = 16;
 /// A scan costs as much as ten gets, and can skip a few hundred keys before it misses.
@@ -27,6 +25,8 @@ pub(crate) struct Lookup {
     pub target: ReadTarget,
     /// `None` reads the newest version.
     pub read_ts: Option<Timestamp>,
+    /// The request has named `read_ts`, as each page of an export, a backup or an initial scan does.
+    pub has_requested_ts: bool,
     /// Versions that are committed, but may still be locks.
     overlay: BTreeMap<Key, Overlay>,
     /// Those of the transactions in `overlay`, by commit timestamp.
@@ -106,6 +106,7 @@ impl Lookup {
         Self {
             target,
             read_ts: None,
+            has_requested_ts: false,
             overlay: BTreeMap::new(),
             partition_hashes: BTreeMap::new(),
             store,
@@ -177,7 +178,7 @@ impl Lookup {
         }
     }
 
-    /// Also returns the number of keys that the read has visited without returning them, or their equivalent.
+    /// Also returns the number of keys that the read has visited without returning them.
     pub fn run(&self, engine: &dyn Engine) -> (Result<ReadResponse, Error>, usize) {
         let (response, skipped_count) = match &self.target {
             ReadTarget::Keys(keys) => {
@@ -189,30 +190,22 @@ impl Lookup {
                 self.scan(engine, range, *is_reverse, *row_limit as usize)
             }
             ReadTarget::ScanWithPartitionHashes { range, row_limit } => {
-                let (mut response, skipped_count) =
-                    self.scan(engine, range, false, *row_limit as usize);
-                let lookup_count = self.prepend_partition_hashes(engine, &mut response.rows);
-                (response, skipped_count + lookup_count * SHARD_LOOKUP_COST)
+                self.scan(engine, range, false, *row_limit as usize)
             }
         };
         (self.check_response(response, engine), skipped_count)
     }
 
     /// A collected version has no hash, and `check_response` then refuses the read.
-    fn get_partition_hash(&self, engine: &dyn Engine, key: &Key, commit_ts: Timestamp) -> u32 {
-        let hash = self.partition_hashes.get(&commit_ts).copied();
+    fn get_partition_hash(
+        &self,
+        engine: &dyn Engine,
+        key: &Key,
+        commit_ts: Timestamp,
+        stored_hash: Option<u32>,
+    ) -> u32 {
+        let hash = self.partition_hashes.get(&commit_ts).copied().or(stored_hash);
         hash.or_else(|| engine.get_partition_hash(key, commit_ts)).unwrap_or_default()
-    }
-
-    /// Returns the number of lookups, one for each transaction.
-    fn prepend_partition_hashes(&self, engine: &dyn Engine, rows: &mut [Row]) -> usize {
-        let mut hashes = BTreeMap::new();
-        for Row { key, value, commit_ts, .. } in rows {
-            let get_hash = || self.get_partition_hash(engine, key, *commit_ts);
-            let hash = hashes.entry(*commit_ts).or_insert_with(get_hash);
-            *value = [&hash.to_le_bytes()[..], value].concat().into();
-        }
-        hashes.len()
     }
 
     fn check_response(
@@ -268,24 +261,24 @@ impl Lookup {
             overlay.reverse();
         }
         let shard = self.get_shard();
-        let add_row = |page: &mut Page, key: Key, mut version: Option<Version>| {
-            if shard != Shard::ALL
-                && let Some(Version { commit_ts, value, .. }) = &mut version
-            {
-                let get_hash = || {
-                    page.visited_count += SHARD_LOOKUP_COST;
-                    self.get_partition_hash(engine, &key, *commit_ts)
-                };
-                value.take_if(|_| !shard.contains_change(|| &key, get_hash));
+        let has_hashes = matches!(self.target, ReadTarget::ScanWithPartitionHashes { .. });
+        // `stored_hash` is that of the engine's version, if the scan has read it.
+        let add_row = |page: &mut Page, key: Key, mut version: Option<Version>, stored_hash| {
+            if let Some(Version { commit_ts, value, .. }) = &mut version {
+                let get_hash = || self.get_partition_hash(engine, &key, *commit_ts, stored_hash);
+                value.take_if(|_| shard != Shard::ALL && !shard.contains_change(|| &key, get_hash));
+                if has_hashes && let Some(value) = value {
+                    *value = [&get_hash().to_le_bytes()[..], value].concat().into();
+                }
             }
             page.add(key, version)
         };
         // The scan may have omitted a deletion that is newer than the lock.
         let add_locked_row = |page: &mut Page, key: &Key, locked| {
             let stored = engine.get(key, self.get_upper_ts());
-            add_row(page, key.clone(), apply_overlay(stored, Some(locked)))
+            add_row(page, key.clone(), apply_overlay(stored, Some(locked)), None)
         };
-        engine.scan_live_rows(range, self.get_upper_ts(), is_reverse, &mut |key, version| {
+        let mut visit = |key: Key, version, stored_hash| {
             let is_before =
                 |(next, _): &mut (&Key, _)| if is_reverse { **next > key } else { **next < key };
             while let Some((earlier_key, locked)) = overlay.pop_if(is_before) {
@@ -294,8 +287,16 @@ impl Lookup {
                 }
             }
             let locked = overlay.pop_if(|(next, _)| **next == key).map(|(_, locked)| locked);
-            add_row(&mut page, key, apply_overlay(Some(version), locked))
-        });
+            add_row(&mut page, key, apply_overlay(Some(version), locked), stored_hash)
+        };
+        let read_ts = self.get_upper_ts();
+        if self.has_requested_ts || has_hashes || shard != Shard::ALL {
+            let visit = &mut |key, version, hash| visit(key, version, Some(hash));
+            engine.scan_snapshot(range, read_ts, is_reverse, visit);
+        } else {
+            let visit = &mut |key, version| visit(key, version, None);
+            engine.scan_live_rows(range, read_ts, is_reverse, visit);
+        }
         while page.response.last_covered_key.is_none()
             && let Some((key, locked)) = overlay.pop()
         {

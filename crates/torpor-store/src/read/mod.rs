@@ -226,6 +226,7 @@ impl Reader<'_> {
             Consistency::Fresh | Consistency::FreshSnapshot => true,
             Consistency::At(timestamp) | Consistency::NotBefore(timestamp) => {
                 let is_exact = matches!(consistency, Consistency::At(_));
+                lookup.has_requested_ts = is_exact;
                 let resolved_ts = replica.get_resolved_ts(self.sessions);
                 // The resolved timestamp is zero after a restart, and a stalled one can be collected.
                 let is_retained = || {

@@ -69,13 +69,11 @@ impl Schedule {
         max_bytes: usize,
     ) -> Self {
         let mut schedule = Self::new(NEVER_MS);
-        engine.scan(range, Timestamp::MAX, false, &mut |key, version| {
+        engine.scan_snapshot(range, Timestamp::MAX, false, &mut |key, version, partition_hash| {
             if let Some(expiry) = version.expiry
                 && let due_ms = clock.estimate_due_ms(expiry)
                 && due_ms < schedule.horizon_ms
             {
-                let partition_hash =
-                    engine.get_partition_hash(&key, version.commit_ts).unwrap_or_default();
                 schedule.insert_key(
                     key,
                     Deadline { due_ms, expiry, partition_hash, is_proposed: false },
