@@ -104,7 +104,11 @@ fn idle_engine_drops_overwritten_versions() {
 fn range_safe_points_drop_the_history_of_other_keys_and_survive_a_restart() {
     const HELD_ROW_COUNT: u64 = 10;
     let directory = tempfile::tempdir().unwrap();
-    let engine = create_history(directory.path(), 20);
+    // The history is one file. A row that spans two can keep one old version, which is too small for a sample.
+    let engine = RocksEngine::open(directory.path(), 32 * MEMORY_BYTES).unwrap();
+    (1..=20).for_each(|second| write_rows(&engine, 0..ROW_COUNT, second, false));
+    engine.flush();
+    assert!(count_table_bytes(directory.path()) > 20 * ROW_COUNT * VALUE_BYTES);
     let held_range = KeyRange::new(format_key(200), format_key(200 + HELD_ROW_COUNT));
     let held_ranges = std::slice::from_ref(&held_range);
     let points = RangeSafePoints::from_ranges(held_ranges, Timestamp::ZERO, to_timestamp(30));
