@@ -22,6 +22,7 @@ use torpor_proto::message::DataChunk;
 use torpor_proto::placement::GcSafePoint;
 use torpor_proto::range_safe_points::RangeSafePoints;
 use torpor_proto::txn::{CommittedWrite, Mutation, RecordedOutcome, RetryKey, RetryRecord};
+use torpor_proto::write_view::{EncodedCommit, MutationView, RetryRecordView, WriteView};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, Value};
 
 pub use self::cached::{CachedEngine, HistoryBounds};
@@ -73,6 +74,8 @@ impl VersionRef<'_> {
 pub struct WriteBatch {
     pub writes: Vec<Arc<CommittedWrite>>,
     pub retry_records: Vec<RetryRecord>,
+    /// Each is a further write with its retry record. No two kinds of items have an order.
+    pub commits: Vec<EncodedCommit>,
     /// Each replaces the region's previous record.
     pub region_records: Vec<(RegionId, Vec<u8>)>,
     /// `None` deletes the page.
@@ -85,6 +88,26 @@ impl WriteBatch {
         Self { writes, retry_records: chunk.retry_records, ..Self::default() }
     }
 
+    /// Lists `writes`, and those of `commits`.
+    pub fn list_writes(&self) -> impl Iterator<Item = WriteView<'_>> {
+        let decoded = self.writes.iter().map(|write| WriteView::Decoded(write));
+        decoded.chain(self.commits.iter().map(WriteView::Encoded))
+    }
+
+    /// Lists `retry_records`, and those of `commits`.
+    pub fn list_retry_records(&self) -> impl Iterator<Item = RetryRecordView<'_>> {
+        let decoded = self.retry_records.iter().map(RetryRecordView::from);
+        decoded.chain(self.commits.iter().map(EncodedCommit::get_retry_record))
+    }
+
+    /// Moves `commits` to the other two lists.
+    pub fn decode_commits(&mut self) {
+        for commit in self.commits.drain(..) {
+            self.writes.push(Arc::new(commit.decode_write()));
+            self.retry_records.push(commit.get_retry_record().into_record());
+        }
+    }
+
     /// Returns whether the point of a written key in `points` is above `history_ts` and its own in `limits`.
     pub fn has_higher_range_safe_point(
         &self,
@@ -92,12 +115,14 @@ impl WriteBatch {
         history_ts: Timestamp,
         limits: &RangeSafePoints,
     ) -> bool {
-        let mut keys = self.writes.iter().flat_map(|write| &write.mutations).map(Mutation::key);
+        let mut keys =
+            self.list_writes().flat_map(WriteView::list_mutations).map(MutationView::key);
         keys.any(|key| points.get_key_ts(key) > history_ts.max(limits.get_key_ts(key)))
     }
 
     pub fn is_empty(&self) -> bool {
         self.writes.is_empty()
+            && self.commits.is_empty()
             && self.retry_records.is_empty()
             && self.region_records.is_empty()
             && self.log_pages.is_empty()

@@ -67,7 +67,10 @@ enum ExportCursor {
 }
 
 impl State {
-    fn add_update(&mut self, update: Update) {
+    fn add_update(&mut self, mut update: Update) {
+        if let Update::Write(batch) = &mut update {
+            batch.decode_commits();
+        }
         self.visible.apply_update(&update);
         self.unflushed.push(Arc::new(update));
     }

@@ -32,6 +32,12 @@ pub fn prefetch_spare<T>(elements: &[T], count: usize) {
     prefetch_bytes(elements.as_ptr_range().end.cast(), count * size_of::<T>());
 }
 
+/// Prefetches some bytes before and after the start of `bytes`.
+#[inline]
+pub(crate) fn prefetch_around(bytes: &[u8], preceding_count: usize, following_count: usize) {
+    prefetch_bytes(bytes.as_ptr().wrapping_sub(preceding_count), preceding_count + following_count);
+}
+
 #[inline]
 fn prefetch_bytes(start: *const u8, byte_count: usize) {
     let misalignment = start.addr() % LINE_BYTES;

@@ -9,6 +9,7 @@ use serde::de::{DeserializeOwned, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::codec::{self, DecodeError};
+use crate::cpu_cache;
 
 /// A replica's log, recent writes and engine batches share it. Unlike [`Bytes`], whose encoding it has, its reference
 /// count is beside its first bytes, so a clone costs no second allocation and no second cache miss.
@@ -26,6 +27,12 @@ impl EntryData {
     /// Is [`codec::decode_shared`] for this data.
     pub fn decode_shared<T: DeserializeOwned>(&self) -> Result<T, DecodeError> {
         codec::decode_shared(&self.to_bytes())
+    }
+
+    /// Loads the reference count and the first bytes into the CPU's cache.
+    #[inline]
+    pub fn prefetch_start(&self) {
+        cpu_cache::prefetch_around(&self.0, 2 * size_of::<usize>(), 48);
     }
 
     /// Shares the content, at the cost of one small allocation.

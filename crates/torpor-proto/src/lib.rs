@@ -49,6 +49,7 @@ mod topology;
 pub mod traffic;
 pub mod txn;
 pub mod version;
+pub mod write_view;
 
 pub use error::{Error, ErrorCode};
 pub use ids::{ClusterId, Epoch, LogIndex, NodeId, RegionId, ReplicaId, Term, TxnId};

@@ -16,7 +16,8 @@ use bytes::{Buf, BufMut};
 use smallvec::SmallVec;
 use torpor_engine::Version;
 use torpor_proto::expiry::Expiry;
-use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey, RetryRecord, TxnHeader};
+use torpor_proto::txn::{CommittedWrite, Mutation, RetryKey, RetryRecord};
+use torpor_proto::write_view::{HeaderView, MutationView, RetryRecordView};
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId, Value, codec};
 
 pub const SAMPLE_SPACE: u8 = b'g';
@@ -164,15 +165,19 @@ pub fn get_row_end(row_prefix: &[u8]) -> EngineKey {
 
 /// Returns what precedes the encoded header and the user value in a version. It has the header's
 /// length, so that a later format can append fields to the header.
-pub fn encode_version_start(flush_number: u64, header: &[u8], mutation: &Mutation) -> [u8; 11] {
+pub fn encode_version_start(
+    flush_number: u64,
+    header: &[u8],
+    mutation: MutationView<'_>,
+) -> [u8; 11] {
     let mut start = [0; 11];
     let mut remaining = &mut start[..];
     remaining.put_u8(match mutation {
-        Mutation::Put { .. } => PUT_KIND,
-        Mutation::Delete { .. } => DELETE_KIND,
-        Mutation::ExpiringPut { .. } => EXPIRING_PUT_KIND,
-        Mutation::Expire { .. } => EXPIRE_KIND,
-        Mutation::Add { .. } => unreachable!("an add commits as a put"),
+        MutationView::Put { .. } => PUT_KIND,
+        MutationView::Delete { .. } => DELETE_KIND,
+        MutationView::ExpiringPut { .. } => EXPIRING_PUT_KIND,
+        MutationView::Expire { .. } => EXPIRE_KIND,
+        MutationView::Add { .. } => unreachable!("an add commits as a put"),
     });
     remaining.put_u64(flush_number);
     remaining.put_u16(header.len().try_into().expect("MAX_ORIGIN_BYTES bounds the header"));
@@ -191,19 +196,19 @@ impl VersionEncoder {
     }
 
     /// Applies to the following versions.
-    pub fn set_header(&mut self, header: &TxnHeader) {
+    pub fn set_header(&mut self, header: HeaderView<'_>) {
         self.header.clear();
-        codec::encode_into(header, &mut self.header);
+        codec::encode_into(&header, &mut self.header);
     }
 
-    pub fn append_version(&mut self, mutation: &Mutation, output: &mut Vec<u8>) {
+    pub fn append_version(&mut self, mutation: MutationView<'_>, output: &mut Vec<u8>) {
         let header_bytes = self.header.len();
         if let Some(expiry) = mutation.get_expiry() {
             self.header.extend_from_slice(&expiry.to_bytes());
         }
         output.extend_from_slice(&encode_version_start(self.flush_number, &self.header, mutation));
         output.extend_from_slice(&self.header);
-        output.extend_from_slice(mutation.value().map_or(&[], |value| value));
+        output.extend_from_slice(mutation.value().unwrap_or_default());
         self.header.truncate(header_bytes);
     }
 }
@@ -278,27 +283,27 @@ pub fn get_deleted_version_key(deletion_key: &[u8]) -> &[u8] {
     &deletion_key[TIMESTAMP_BYTES..]
 }
 
-fn encode_retry_suffix(key: &RetryKey) -> [u8; 24] {
+fn encode_retry_suffix(id: TxnId, first_try_ms: u64) -> [u8; 24] {
     let mut suffix = [0; 24];
-    suffix[..16].copy_from_slice(&key.id.0);
-    suffix[16..].copy_from_slice(&key.first_try_ms.to_be_bytes());
+    suffix[..16].copy_from_slice(&id.0);
+    suffix[16..].copy_from_slice(&first_try_ms.to_be_bytes());
     suffix
 }
 
 pub fn encode_retry_key(key: &RetryKey) -> EngineKey {
-    join_key(RETRY_SPACE, &key.anchor_key, &encode_retry_suffix(key))
+    join_key(RETRY_SPACE, &key.anchor_key, &encode_retry_suffix(key.id, key.first_try_ms))
 }
 
-pub fn append_retry_key(key: &RetryKey, output: &mut Vec<u8>) {
-    let suffix = encode_retry_suffix(key);
-    write_key(RETRY_SPACE, &key.anchor_key, &suffix, |part| output.extend_from_slice(part));
+pub fn append_retry_key(record: &RetryRecordView<'_>, output: &mut Vec<u8>) {
+    let suffix = encode_retry_suffix(record.id, record.first_try_ms);
+    write_key(RETRY_SPACE, record.anchor_key, &suffix, |part| output.extend_from_slice(part));
 }
 
 pub fn get_first_try_ms(retry_key: &[u8]) -> u64 {
     get_last_integer(retry_key)
 }
 
-pub fn encode_retry_value(record: &RetryRecord, buffer: &mut Vec<u8>) {
+pub fn encode_retry_value(record: &RetryRecordView<'_>, buffer: &mut Vec<u8>) {
     codec::encode_into(&(record.recorded_ts, &record.outcome), buffer);
 }
 
@@ -321,6 +326,8 @@ pub fn decode_region_key(key: &[u8]) -> RegionId {
 
 #[cfg(test)]
 mod tests {
+    use torpor_proto::txn::TxnHeader;
+
     use super::*;
 
     #[test]
@@ -329,7 +336,8 @@ mod tests {
         let extended = codec::encode(&(&header, "a later field"));
         let value = Value::from("value");
         let put = Mutation::Put { key: "key".into(), value: value.clone() };
-        let version = [&encode_version_start(1, &extended, &put), &*extended, &value].concat();
+        let version =
+            [&encode_version_start(1, &extended, (&put).into()), &*extended, &value].concat();
         let write = decode_write(&encode_version_key(b"key", Timestamp(1)), &version).unwrap();
         assert_eq!(write.header, header);
         assert_eq!(write.mutations, [put]);
@@ -337,7 +345,7 @@ mod tests {
 
     #[test]
     fn unknown_mutation_kind_is_refused() {
-        let mut version = encode_version_start(1, &[], &Mutation::Delete { key: "key".into() });
+        let mut version = encode_version_start(1, &[], MutationView::Delete { key: b"key" });
         assert!(split_version(&version).is_ok());
         version[0] = EXPIRE_KIND + 1;
         assert!(split_version(&version).is_err());

@@ -83,10 +83,10 @@ impl RocksTableWriter {
             (VersionEncoder::new(self.summary.flush_number), Vec::new());
         let history_ts = self.storage.gc_safe_point.get_point().history_ts;
         for write in writes {
-            encoder.set_header(&write.header);
+            encoder.set_header((&write.header).into());
             for mutation in &write.mutations {
                 version.clear();
-                encoder.append_version(mutation, &mut version);
+                encoder.append_version(mutation.into(), &mut version);
                 self.add_version(write, mutation, &version, history_ts)?;
                 self.counts.version_count += 1;
             }
@@ -218,7 +218,7 @@ impl TableWriter for RocksTableWriter {
         }
         for record in &chunk.retry_records {
             let mut value = Vec::new();
-            encode_retry_value(record, &mut value);
+            encode_retry_value(&record.into(), &mut value);
             let key = encode_retry_key(&record.key);
             self.indexes.retry_record_bytes += RETRY_ENTRY_BYTES + key.len() + value.capacity();
             self.indexes.retry_records.insert(key, value);

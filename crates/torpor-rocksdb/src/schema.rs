@@ -21,7 +21,8 @@ fn schema_is_frozen() {
         Mutation::create_put(key.clone(), "value".into(), Some(expiry)),
         Mutation::Expire { key },
     ];
-    let version_starts = mutations.map(|mutation| encode_version_start(6, b"header", &mutation));
+    let version_starts =
+        mutations.map(|mutation| encode_version_start(6, b"header", (&mutation).into()));
     let mut pack = Pack::default();
     pack.append_entry(b"key-1", b"first");
     pack.append_entry(b"key-2", b"second");

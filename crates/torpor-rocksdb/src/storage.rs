@@ -142,10 +142,11 @@ impl Storage {
         // receive a version after its removal.
         let _referenced_layers = layers.clone();
         drop(layers);
-        self.row_cache.record_writes(batch.writes.iter().flat_map(|write| {
-            let (commit_ts, is_bulk) = (write.commit_ts, write.mutations.len() >= MIN_BULK_KEYS);
-            write.mutations.iter().map(move |mutation| {
-                let (value, expiry) = (mutation.value().map(|it| &it[..]), mutation.get_expiry());
+        self.row_cache.record_writes(batch.list_writes().flat_map(|write| {
+            let (commit_ts, is_bulk) =
+                (write.get_commit_ts(), write.count_mutations() >= MIN_BULK_KEYS);
+            write.list_mutations().map(move |mutation| {
+                let (value, expiry) = (mutation.value(), mutation.get_expiry());
                 let version = VersionRef { commit_ts, value, expiry };
                 WrittenRow { key: mutation.key(), version, is_bulk }
             })

@@ -27,34 +27,35 @@ pub struct EncodedBatch {
 
 impl EncodedBatch {
     pub fn new(batch: &WriteBatch, flush_number: u64) -> Self {
-        let (mut byte_count, mut entry_count) = (0, batch.retry_records.len());
-        for write in &batch.writes {
-            for mutation in &write.mutations {
-                let header_bytes = write.header.origin.len() + VERSION_OVERHEAD_BYTES;
+        let (mut byte_count, mut entry_count) =
+            (0, batch.retry_records.len() + batch.commits.len());
+        for write in batch.list_writes() {
+            let header_bytes = write.get_header().origin.len() + VERSION_OVERHEAD_BYTES;
+            for mutation in write.list_mutations() {
                 let expiry_bytes = mutation.get_expiry().map_or(0, |it| size_of_val(&it));
                 byte_count += mutation.count_bytes() + header_bytes + expiry_bytes;
                 entry_count += 1;
             }
         }
-        for record in &batch.retry_records {
-            byte_count += record.key.anchor_key.len() + RETRY_RECORD_OVERHEAD_BYTES;
+        for record in batch.list_retry_records() {
+            byte_count += record.anchor_key.len() + RETRY_RECORD_OVERHEAD_BYTES;
         }
         let (bytes, extents) = (Vec::with_capacity(byte_count), Vec::with_capacity(entry_count));
         let (mut encoded, mut encoder) =
             (Self { bytes, extents }, VersionEncoder::new(flush_number));
-        for write in &batch.writes {
-            encoder.set_header(&write.header);
-            for mutation in &write.mutations {
+        for write in batch.list_writes() {
+            encoder.set_header(write.get_header());
+            for mutation in write.list_mutations() {
                 encoded.append_entry(
-                    |bytes| append_version_key(mutation.key(), write.commit_ts, bytes),
+                    |bytes| append_version_key(mutation.key(), write.get_commit_ts(), bytes),
                     |bytes| encoder.append_version(mutation, bytes),
                 );
             }
         }
-        for record in &batch.retry_records {
+        for record in batch.list_retry_records() {
             encoded.append_entry(
-                |bytes| append_retry_key(&record.key, bytes),
-                |bytes| encode_retry_value(record, bytes),
+                |bytes| append_retry_key(&record, bytes),
+                |bytes| encode_retry_value(&record, bytes),
             );
         }
         if encoded.bytes.capacity() > byte_count {

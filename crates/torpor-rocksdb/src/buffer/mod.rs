@@ -112,16 +112,17 @@ impl WriteBuffer {
 
     fn extend_timestamps(&self, batch: &WriteBatch) {
         let (mut min_ts, mut max_ts, mut min_deletion_ts) = (u64::MAX, 0, u64::MAX);
-        for write in &batch.writes {
-            (min_ts, max_ts) = (min_ts.min(write.commit_ts.0), max_ts.max(write.commit_ts.0));
-            if write.mutations.iter().any(|mutation| mutation.value().is_none()) {
-                min_deletion_ts = min_deletion_ts.min(write.commit_ts.0);
+        for write in batch.list_writes() {
+            let commit_ts = write.get_commit_ts().0;
+            (min_ts, max_ts) = (min_ts.min(commit_ts), max_ts.max(commit_ts));
+            if write.list_mutations().any(|mutation| mutation.value().is_none()) {
+                min_deletion_ts = min_deletion_ts.min(commit_ts);
             }
         }
         self.min_commit_ts.fetch_min(min_ts, Relaxed);
         self.max_commit_ts.fetch_max(max_ts, Relaxed);
         self.min_deletion_ts.fetch_min(min_deletion_ts, Relaxed);
-        let first_tries_ms = batch.retry_records.iter().map(|record| record.key.first_try_ms);
+        let first_tries_ms = batch.list_retry_records().map(|record| record.first_try_ms);
         self.max_first_try_ms.fetch_max(first_tries_ms.max().unwrap_or(0), Relaxed);
     }
 

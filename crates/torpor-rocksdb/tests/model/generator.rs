@@ -10,10 +10,12 @@ use rand::{Rng, SeedableRng};
 use torpor_engine::{Engine, WriteBatch};
 use torpor_proto::expiry::Expiry;
 use torpor_proto::placement::GcSafePoint;
+use torpor_proto::raft::EntryData;
 use torpor_proto::txn::{
-    CommittedWrite, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord, TxnHeader,
-    slice_mutations,
+    CommittedWrite, ContentHash, Mutation, Outcome, RecordedOutcome, RetryKey, RetryRecord,
+    TxnHeader, slice_mutations,
 };
+use torpor_proto::write_view::EncodedCommit;
 use torpor_proto::{Key, KeyRange, RegionId, Timestamp, TxnId};
 
 /// The record of this region holds the number of batches written so far.
@@ -30,8 +32,23 @@ pub struct Batch {
 
 impl Batch {
     pub fn write_to(&self, engine: &dyn Engine) {
-        let Self { writes, retry_records, region_records, deleted_range } = self.clone();
-        engine.write(WriteBatch { writes, retry_records, region_records, ..WriteBatch::default() });
+        let Self { mut writes, retry_records, region_records, deleted_range } = self.clone();
+        let mut commits = Vec::new();
+        // Half of the writes arrive as a replica applies them: encoded, and with a retry record.
+        writes.retain(|write| {
+            // No GC safe point of a run reaches it.
+            let first_try_ms = write.commit_ts.physical_ms() + 86_400_000;
+            let data = EntryData::encode(&(write, first_try_ms, ContentHash([1; 8])));
+            let commit = EncodedCommit::parse(&data, 0).filter(|_| write.commit_ts.0 % 2 == 0);
+            commit.map(|commit| commits.push(commit)).is_none()
+        });
+        engine.write(WriteBatch {
+            writes,
+            retry_records,
+            commits,
+            region_records,
+            ..WriteBatch::default()
+        });
         if let Some(range) = deleted_range {
             engine.delete_range(&range);
             engine.flush();

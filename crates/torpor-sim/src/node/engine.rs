@@ -39,7 +39,8 @@ impl RecordingEngine {
         std::mem::take(&mut self.cpu_time.lock())
     }
 
-    fn record_writes(&self, batch: &WriteBatch) {
+    fn record_writes(&self, batch: &mut WriteBatch) {
+        batch.decode_commits();
         let writes =
             batch.writes.iter().map(|write| (write.commit_ts, write.header.origin.clone()));
         self.applied_writes.lock().extend(writes);
@@ -55,18 +56,18 @@ impl RecordingEngine {
 }
 
 impl Engine for RecordingEngine {
-    fn write(&self, batch: WriteBatch) {
-        self.record_writes(&batch);
+    fn write(&self, mut batch: WriteBatch) {
+        self.record_writes(&mut batch);
         self.inner.write(batch);
     }
 
     fn write_unless_collected(
         &self,
-        batch: WriteBatch,
+        mut batch: WriteBatch,
         history_ts: Timestamp,
         range_safe_points: &RangeSafePoints,
     ) -> bool {
-        self.record_writes(&batch);
+        self.record_writes(&mut batch);
         self.inner.write_unless_collected(batch, history_ts, range_safe_points)
     }
 

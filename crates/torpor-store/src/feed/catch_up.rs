@@ -146,7 +146,7 @@ impl Reader<'_> {
             mutations.map(|it| it.count_bytes().saturating_sub(MAX_COUNTED_MUTATION_BYTES));
         let page_bytes = count_page_bytes(&page) - excess_sizes.sum::<usize>();
         self.remaining_bytes = self.remaining_bytes.saturating_sub(page_bytes);
-        let writes = self.selection.select_writes(page.writes.iter(), range);
+        let writes = self.selection.select_writes(page.writes.iter().cloned(), range);
         ChangePage { writes, to: if page.to < last_ts { page.to } else { to }, ..page }
     }
 

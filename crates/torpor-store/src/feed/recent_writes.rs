@@ -1,11 +1,10 @@
 //! The last writes of an awake replica, so that a live feed never reads the engine.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
-use torpor_proto::txn::CommittedWrite;
-use torpor_proto::{Key, Timestamp, cpu_cache};
+use torpor_proto::{Timestamp, cpu_cache};
 
+use crate::region::SharedWrite;
 use crate::replica::{Activity, Replica};
 use crate::worker::Context;
 
@@ -30,13 +29,13 @@ pub(crate) struct RecentWrites {
 struct RecentWrite {
     commit_ts: Timestamp,
     byte_count: usize,
-    write: Arc<CommittedWrite>,
+    write: SharedWrite,
 }
 
 /// Writes that only remain to be freed. That costs several cache misses each, so it is spread over
 /// the flushes that follow a round, instead of delaying the round's requests.
 #[derive(Default)]
-pub(crate) struct ExpiredWrites(Vec<Arc<CommittedWrite>>);
+pub(crate) struct ExpiredWrites(Vec<SharedWrite>);
 
 impl ExpiredWrites {
     pub fn drop_some(&mut self) {
@@ -51,8 +50,8 @@ impl ExpiredWrites {
     fn drop_from(&mut self, index: usize) {
         while self.0.len() > index {
             let start = self.0.len().saturating_sub(cpu_cache::BATCH_LENGTH).max(index);
-            self.0[start..].iter().for_each(|write| cpu_cache::prefetch(&**write));
-            self.0[start..].iter().for_each(|write| cpu_cache::prefetch(&*write.mutations));
+            self.0[start..].iter().for_each(SharedWrite::prefetch);
+            self.0[start..].iter().for_each(SharedWrite::prefetch_mutations);
             self.0.truncate(start);
         }
     }
@@ -71,13 +70,13 @@ impl RecentWrites {
         self.byte_count
     }
 
-    pub fn insert(&mut self, write: &Arc<CommittedWrite>) {
-        let (commit_ts, byte_count) = (write.commit_ts, write.count_bytes());
+    pub fn insert(&mut self, write: &SharedWrite) {
+        let (commit_ts, byte_count) =
+            (write.get_view().get_commit_ts(), write.get_view().count_bytes());
         if commit_ts > self.floor_ts {
             let later = self.writes.iter().rev().take_while(|other| other.commit_ts > commit_ts);
             let index = self.writes.len() - later.count();
-            self.writes
-                .insert(index, RecentWrite { commit_ts, byte_count, write: Arc::clone(write) });
+            self.writes.insert(index, RecentWrite { commit_ts, byte_count, write: write.clone() });
             self.byte_count += byte_count;
         }
     }
@@ -87,7 +86,7 @@ impl RecentWrites {
         &self,
         from: Timestamp,
         to: Timestamp,
-    ) -> Option<impl ExactSizeIterator<Item = &Arc<CommittedWrite>> + Clone> {
+    ) -> Option<impl ExactSizeIterator<Item = &SharedWrite> + Clone> {
         if from < self.floor_ts {
             return None;
         }
@@ -105,9 +104,11 @@ impl RecentWrites {
     }
 
     /// Returns the first key of up to about `count` evenly spaced writes.
-    pub fn sample_keys(&self, count: usize) -> Vec<&Key> {
+    pub fn sample_keys(&self, count: usize) -> Vec<&[u8]> {
         let writes = self.writes.iter().step_by(self.writes.len() / count + 1);
-        writes.map(|recent| recent.write.mutations[0].key()).collect()
+        writes
+            .filter_map(|recent| Some(recent.write.get_view().list_mutations().next()?.key()))
+            .collect()
     }
 
     fn drop_through(&mut self, timestamp: Timestamp, expired: &mut ExpiredWrites) {

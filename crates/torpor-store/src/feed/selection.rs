@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use torpor_proto::feed::{FeedFilter, ShardBy};
 use torpor_proto::txn::CommittedWrite;
-use torpor_proto::{Error, KeyRange, Timestamp, cpu_cache};
+use torpor_proto::{Error, KeyRange, Timestamp};
 
 use torpor_engine::HistoryBounds;
+
+use crate::region::SharedWrite;
 
 #[derive(Debug)]
 pub(super) struct Selection {
@@ -39,22 +41,36 @@ impl Selection {
         &ranges[..ranges.partition_point(|it| region_range.ends_after(&it.start))]
     }
 
-    /// Narrows the writes of a region with `region_range` to the subscribed transactions and keys.
-    pub fn select_writes<'a>(
+    /// Is [`Self::select_writes`] for writes in memory. Several live feeds share each decoded write.
+    pub fn select_recent_writes<'a>(
         &self,
-        writes: impl Iterator<Item = &'a Arc<CommittedWrite>> + Clone,
+        writes: impl Iterator<Item = &'a SharedWrite> + Clone,
+        region_range: &KeyRange,
+        live_feed_count: usize,
+    ) -> Vec<Arc<CommittedWrite>> {
+        writes.clone().for_each(SharedWrite::prefetch);
+        let decode_write = |write: &SharedWrite| match live_feed_count {
+            0 | 1 => write.decode_once(),
+            _ => Arc::clone(write.get_decoded()),
+        };
+        self.select_writes(writes.map(decode_write), region_range)
+    }
+
+    /// Narrows the writes of a region with `region_range` to the subscribed transactions and keys.
+    pub fn select_writes(
+        &self,
+        writes: impl Iterator<Item = Arc<CommittedWrite>>,
         region_range: &KeyRange,
     ) -> Vec<Arc<CommittedWrite>> {
-        writes.clone().for_each(|write| cpu_cache::prefetch(&**write));
         let writes = writes.filter(|write| self.filter.is_selected(&write.header));
         let ranges = self.get_overlapping_ranges(region_range);
         let shard = self.filter.shard;
         if shard.by == ShardBy::Transaction
             && ranges.first().is_some_and(|range| range.contains_range(region_range))
         {
-            return writes.cloned().collect();
+            return writes.collect();
         }
-        let select = |write: &Arc<CommittedWrite>| {
+        let select = |write: Arc<CommittedWrite>| {
             let selected = write.mutations.iter().filter(|mutation| {
                 let index = ranges.partition_point(|range| !range.ends_after(mutation.key()));
                 ranges.get(index).is_some_and(|range| range.start <= *mutation.key())

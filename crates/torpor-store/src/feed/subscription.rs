@@ -333,7 +333,7 @@ impl Subscription {
             && self.next_frame_bytes < byte_limit / 2
         {
             let changed = self.advance_unchanged_regions(source, Scope::Awake(regions));
-            self.add_changes(changed, byte_limit);
+            self.add_changes(changed, byte_limit, source.live_feed_count);
         }
     }
 
@@ -345,7 +345,8 @@ impl Subscription {
         changed.sort_unstable_by_key(|&(from, _, replica)| (from, replica.get_region_id()));
         self.frame_from_ts = self.next_frame_from_ts.take();
         self.update_liveness();
-        let remainder = self.add_changes(changed, self.get_frame_limit(source));
+        let remainder =
+            self.add_changes(changed, self.get_frame_limit(source), source.live_feed_count);
         for (id, sent_ts) in self.groups.advance_groups(|it| it.get_watermark(source.sessions)) {
             self.frame.groups.push((id, sent_ts));
             self.frame.newest_ts = self.frame.newest_ts.max(sent_ts);
@@ -357,6 +358,7 @@ impl Subscription {
         &mut self,
         changed: Vec<(Timestamp, Timestamp, &Replica)>,
         byte_limit: usize,
+        live_feed_count: usize,
     ) -> (Vec<Interval>, usize) {
         let mut remaining_bytes = byte_limit.saturating_sub(self.next_frame_bytes).max(1);
         let mut intervals = Vec::new();
@@ -368,7 +370,7 @@ impl Subscription {
             let (region, range) = (replica.get_region_id(), &replica.state.descriptor.range);
             let recent_writes = (replica.get_awake())
                 .and_then(|awake| awake.recent_writes.list_writes(from, to))
-                .map(|writes| self.selection.select_writes(writes, range));
+                .map(|writes| self.selection.select_recent_writes(writes, range, live_feed_count));
             match recent_writes {
                 Some(writes) if writes.is_empty() || !self.selection.filter.has_old_values => {
                     let mut batch = FeedBatch { region, from, to, writes };

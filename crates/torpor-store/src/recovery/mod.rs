@@ -374,9 +374,8 @@ impl Recovery {
         log.commit = log.commit.max(index);
         let (mut previous, entries) = (log.applied, log.take_committed_entries());
         for (index, entry) in &entries {
-            let effects = record.state.apply_entry(*index, &entry.data);
-            batch.writes.extend(effects.write);
-            batch.retry_records.extend(effects.record);
+            let mut effects = record.state.apply_entry(*index, &entry.data);
+            effects.move_to_batch(&mut batch);
             let child = effects.change.and_then(|change| change.child);
             children.extend(child.map(|state| RegionRecord::for_new_region(record.replica, state)));
         }

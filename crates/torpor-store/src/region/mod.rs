@@ -3,6 +3,7 @@
 mod admin;
 mod lock;
 mod record;
+mod shared_write;
 mod state;
 mod stored_state;
 
@@ -11,4 +12,5 @@ pub(crate) use self::lock::{Lock, LockContent};
 pub(crate) use self::record::{
     HeldData, LogItem, LogOnlyFollower, RegionRecord, RetainedCopy, StoredRegion, Tombstone,
 };
+pub(crate) use self::shared_write::SharedWrite;
 pub(crate) use self::state::{Command, Effects, Measurement, RegionState};

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use thin_vec::ThinVec;
+use torpor_engine::WriteBatch;
 use torpor_proto::measured_size::{MeasuredSize, saturate_to_u32};
 use torpor_proto::message::DataSummary;
 use torpor_proto::raft::EntryData;
@@ -16,9 +17,10 @@ use torpor_proto::txn::{
     AttemptId, CommittedWrite, ContentHash, Mutation, Outcome, RecordedOutcome, RetryKey,
     RetryRecord, find_mutation,
 };
+use torpor_proto::write_view::EncodedCommit;
 use torpor_proto::{Epoch, LogIndex, Timestamp, codec};
 
-use super::{AdminCommand, Change, Lock, MergeState};
+use super::{AdminCommand, Change, Lock, MergeState, SharedWrite};
 
 /// The content of a log entry, after the epoch in which it was proposed. The order of the variants is
 /// part of the stored format.
@@ -69,7 +71,7 @@ pub(crate) enum Command {
 }
 
 /// The variants of [`Command`] in the same order, so that only its tag is decoded.
-#[derive(Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 enum CommandKind {
     UnhashedWrite,
     Record,
@@ -85,6 +87,24 @@ enum CommandKind {
 }
 
 impl Command {
+    /// Returns the entry of a [`Command::Write`].
+    pub fn encode_write(
+        epoch: Epoch,
+        write: &CommittedWrite,
+        first_try_ms: u64,
+        content_hash: ContentHash,
+    ) -> EntryData {
+        EntryData::encode(&(epoch, CommandKind::Write, write, first_try_ms, content_hash))
+    }
+
+    /// Returns the epoch and the content of a [`Command::Write`] that can be read in place.
+    pub fn parse_write(data: &EntryData) -> Option<(Epoch, EncodedCommit)> {
+        let prefix: (Epoch, CommandKind) = codec::decode_prefix(data).ok()?;
+        let offset =
+            (prefix.1 == CommandKind::Write).then(|| codec::count_encoded_bytes(&prefix))?;
+        Some((prefix.0, EncodedCommit::parse(data, offset)?))
+    }
+
     /// Returns whether the loss of the applied entry with this `data` could change an answer. A lock
     /// counts only after its reply, and its end follows from a decision that outlasts that reply.
     pub fn is_irreplaceable(data: &[u8]) -> bool {
@@ -110,8 +130,9 @@ pub(crate) struct Measurement {
 pub(crate) struct Effects {
     /// Also set by a lock that only read, so that later writers commit above it.
     pub commit_ts: Option<Timestamp>,
-    pub write: Option<Arc<CommittedWrite>>,
-    pub record: Option<RetryRecord>,
+    pub write: Option<SharedWrite>,
+    /// Is `None` if `write` is encoded, since that includes its record.
+    pub record: Option<Box<RetryRecord>>,
     pub change: Option<Box<Change>>,
 }
 
@@ -150,7 +171,27 @@ impl Effects {
         write: Option<Arc<CommittedWrite>>,
         record: Option<RetryRecord>,
     ) -> Self {
+        let (write, record) = (write.map(SharedWrite::from), record.map(Box::new));
         Self { commit_ts: Some(commit_ts), write, record, change: None }
+    }
+
+    pub fn for_encoded_commit(commit: EncodedCommit) -> Self {
+        let write = SharedWrite::from(commit);
+        Self {
+            commit_ts: Some(write.get_view().get_commit_ts()),
+            write: Some(write),
+            ..Self::default()
+        }
+    }
+
+    /// Moves the write and the retry record to `batch`.
+    pub fn move_to_batch(&mut self, batch: &mut WriteBatch) {
+        match self.write.take().map(SharedWrite::into_encoded) {
+            Some(Ok(commit)) => batch.commits.push(commit),
+            Some(Err(write)) => batch.writes.push(write),
+            None => {}
+        }
+        batch.retry_records.extend(self.record.take().map(|record| *record));
     }
 }
 
@@ -209,15 +250,25 @@ impl RegionState {
             return Effects::default();
         }
         let region = self.descriptor.id;
-        let (epoch, command): (Epoch, Command) = data
-            .decode_shared()
-            .unwrap_or_else(|error| panic!("entry {index} of region {region} is corrupt: {error}"));
-        assert_eq!(epoch, self.descriptor.epoch, "epoch of entry {index} of region {region}");
-        self.apply(command)
+        let check_epoch = |epoch| {
+            assert_eq!(epoch, self.descriptor.epoch, "epoch of entry {index} of region {region}")
+        };
+        let effects = if let Some((epoch, commit)) = Command::parse_write(data) {
+            check_epoch(epoch);
+            Effects::for_encoded_commit(commit)
+        } else {
+            let (epoch, command): (Epoch, Command) = data.decode_shared().unwrap_or_else(|error| {
+                panic!("entry {index} of region {region} is corrupt: {error}")
+            });
+            check_epoch(epoch);
+            self.apply(command)
+        };
+        self.summarize(&effects);
+        effects
     }
 
     fn apply(&mut self, command: Command) -> Effects {
-        let effects = match command {
+        match command {
             Command::UnhashedWrite { write, first_try_ms } => {
                 Effects::for_write(write, first_try_ms, None)
             }
@@ -226,7 +277,7 @@ impl RegionState {
             }
             #[cfg(feature = "test-next-version")]
             Command::NextVersionWrite(_, write) => {
-                return self.apply(codec::decode_shared(&write).expect("it encodes a command"));
+                self.apply(codec::decode_shared(&write).expect("it encodes a command"))
             }
             Command::Record(record) => Effects::for_commit(record.recorded_ts, None, Some(record)),
             Command::Expire { write, next_expiry_ms } => {
@@ -260,9 +311,7 @@ impl RegionState {
             Command::Admin(command) => {
                 Effects { change: Some(Box::new(self.apply_admin(*command))), ..Effects::default() }
             }
-        };
-        self.summarize(&effects);
-        effects
+        }
     }
 
     fn resolve_lock(
@@ -288,7 +337,7 @@ impl RegionState {
         let Some(commit_ts) = effects.commit_ts else { return };
         let summary = &mut self.summary;
         summary.newest_commit_ts = summary.newest_commit_ts.max(commit_ts);
-        for mutation in effects.write.iter().flat_map(|write| &write.mutations) {
+        for mutation in effects.write.iter().flat_map(|write| write.get_view().list_mutations()) {
             if let Some(expiry) = mutation.get_expiry() {
                 summary.add_deadline(expiry.deadline_ms);
             }

@@ -65,7 +65,7 @@ impl Replica {
         let region = self.get_region_id();
         let deleted_key_count = self.state.summary.deleted_key_count;
         let measured = self.state.summary.measured;
-        let effects = self.state.apply_entry(index, data);
+        let mut effects = self.state.apply_entry(index, data);
         if self.state.summary.measured != measured {
             self.schedule_size_report(context);
         }
@@ -88,8 +88,7 @@ impl Replica {
         if let (Some(write), Activity::Awake(awake)) = (&effects.write, &mut self.activity) {
             awake.recent_writes.insert(write);
         }
-        context.output.engine_batch.writes.extend(effects.write);
-        context.output.engine_batch.retry_records.extend(effects.record);
+        effects.move_to_batch(&mut context.output.engine_batch);
         effects.change.map(|change| self.handle_change(index, *change, context)).is_some()
     }
 }

@@ -25,7 +25,7 @@ impl Proposer<'_> {
         }
         let first_key = keys.first()?;
         let (write, locked_at) = self.pipeline.unapplied.iter().rev().find_map(|entry| {
-            let write = entry.write.as_deref()?;
+            let write = entry.write.as_ref()?.get_decoded();
             find_mutation(&write.mutations, first_key).map(|_| (write, entry.locked_at))
         })?;
         let is_fresh = received_at < locked_at?;

@@ -2,12 +2,12 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use torpor_proto::message::ReadScope;
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::txn::{AttemptId, CommittedWrite, Mutation, RetryRecord};
+use torpor_proto::txn::{AttemptId, RetryRecord};
+use torpor_proto::write_view::{MutationView, RetryRecordView};
 use torpor_proto::{LogIndex, MonotonicTime, Timestamp, TxnId, cpu_cache};
 
 use super::add::LockedCounters;
@@ -21,7 +21,7 @@ use super::{Proposal, Submission};
 use crate::admin::Administration;
 use crate::io::Token;
 use crate::read::IndexRequester;
-use crate::region::{Effects, RegionState};
+use crate::region::{Effects, RegionState, SharedWrite};
 use crate::worker::TimestampRequestId;
 
 pub(crate) enum Waiter {
@@ -43,8 +43,8 @@ pub(super) enum Queued {
 /// An appended entry that writes to the engine.
 pub(super) struct Unapplied {
     pub index: LogIndex,
-    pub write: Option<Arc<CommittedWrite>>,
-    pub record: Option<RetryRecord>,
+    pub write: Option<SharedWrite>,
+    record: Option<Box<RetryRecord>>,
     /// For the resolution of an applied lock, when the leader appended or inherited that lock.
     pub locked_at: Option<MonotonicTime>,
     /// Of the written keys, or without any of the key of the retry record.
@@ -54,10 +54,19 @@ pub(super) struct Unapplied {
 impl Unapplied {
     pub fn new(index: LogIndex, effects: Effects, locked_at: Option<MonotonicTime>) -> Self {
         let Effects { write, record, .. } = effects;
-        let written = write.iter().flat_map(|write| write.mutations.iter().map(Mutation::key));
-        let anchor_key = record.as_ref().filter(|_| write.is_none()).map(|it| &it.key.anchor_key);
-        let key_hashes = KeyHashes::from_keys(written.chain(anchor_key).map(|key| &key[..]));
+        let written =
+            write.iter().flat_map(|write| write.get_view().list_mutations().map(MutationView::key));
+        let anchor_key =
+            record.as_ref().filter(|_| write.is_none()).map(|it| &it.key.anchor_key[..]);
+        let key_hashes = KeyHashes::from_keys(written.chain(anchor_key));
         Self { index, write, record, locked_at, key_hashes }
+    }
+
+    pub fn find_retry_record(&self) -> Option<RetryRecordView<'_>> {
+        match &self.record {
+            Some(record) => Some((&**record).into()),
+            None => Some(self.write.as_ref()?.get_encoded()?.get_retry_record()),
+        }
     }
 }
 
@@ -228,8 +237,10 @@ impl Pipeline {
     }
 
     pub(super) fn add_unapplied(&mut self, unapplied: Unapplied) {
-        if let Some(record) = &unapplied.record {
-            self.prefetch_guards.invalidate_results(record.key.id);
+        if !self.prefetch_guards.is_empty()
+            && let Some(record) = unapplied.find_retry_record()
+        {
+            self.prefetch_guards.invalidate_results(record.id);
         }
         self.keys.add(&unapplied.key_hashes);
         self.unapplied.push_back(unapplied);

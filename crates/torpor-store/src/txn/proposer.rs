@@ -259,10 +259,16 @@ impl Proposer<'_> {
             return self.append_record(token, request, commit_ts);
         }
         let Txn { header, first_try_ms, mutations, .. } = txn;
-        let write = Arc::new(CommittedWrite::new(commit_ts, header, mutations));
-        let index =
-            self.append(&Command::Write { write: Arc::clone(&write), first_try_ms, content_hash });
-        self.add_effects(index, Effects::for_write(write, first_try_ms, Some(content_hash)));
+        let write = CommittedWrite::new(commit_ts, header, mutations);
+        let data = Command::encode_write(self.descriptor.epoch, &write, first_try_ms, content_hash);
+        let effects = match Command::parse_write(&data) {
+            Some((_, commit)) => Effects::for_encoded_commit(commit),
+            None => Effects::for_write(Arc::new(write), first_try_ms, Some(content_hash)),
+        };
+        #[cfg(feature = "test-next-version")]
+        let data = self.wrap_for_next_version(data);
+        let index = self.append_data(data);
+        self.add_effects(index, effects);
         self.wait_for_log(Waiter::Request { token, reply: Ok(Response::Outcome(outcome)) });
     }
 
@@ -294,17 +300,23 @@ impl Proposer<'_> {
         self.wait_for_log(Waiter::Request { token, reply });
     }
 
-    pub fn append(&mut self, command: &Command) -> LogIndex {
-        #[cfg(feature = "test-next-version")]
-        if self.context.env.config.version.is_active(torpor_proto::version::Version::TEST_NEXT)
-            && matches!(command, Command::Write { .. })
-        {
-            let item = crate::region::LogItem::NextVersion("next-version-record".into());
-            self.context.output.log.items.push(item);
-            let write = torpor_proto::codec::encode(command).into();
-            return self.append(&Command::NextVersionWrite("next-version-entry".into(), write));
+    #[cfg(feature = "test-next-version")]
+    fn wrap_for_next_version(&mut self, write: EntryData) -> EntryData {
+        if !self.context.env.config.version.is_active(torpor_proto::version::Version::TEST_NEXT) {
+            return write;
         }
-        let data = EntryData::encode(&(self.descriptor.epoch, command));
+        let item = crate::region::LogItem::NextVersion("next-version-record".into());
+        self.context.output.log.items.push(item);
+        let epoch = self.descriptor.epoch;
+        let write = write.to_bytes().slice(torpor_proto::codec::count_encoded_bytes(&epoch)..);
+        EntryData::encode(&(epoch, Command::NextVersionWrite("next-version-entry".into(), write)))
+    }
+
+    pub fn append(&mut self, command: &Command) -> LogIndex {
+        self.append_data(EntryData::encode(&(self.descriptor.epoch, command)))
+    }
+
+    fn append_data(&mut self, data: EntryData) -> LogIndex {
         let (byte_count, index) = (data.len(), self.group.propose(data));
         let env = &self.context.env;
         self.pipeline.large_entries.record_append(index, byte_count, self.descriptor, env);
@@ -325,7 +337,11 @@ impl Proposer<'_> {
         self.pipeline.newest_commit_ts =
             self.pipeline.newest_commit_ts.max(effects.commit_ts.unwrap_or_default());
         if let Some(write) = &effects.write {
-            self.context.expiries.record_write(self.applied_state, self.group.get_term(), write);
+            self.context.expiries.record_write(
+                self.applied_state,
+                self.group.get_term(),
+                write.get_view(),
+            );
         }
         self.pipeline.add_unapplied(Unapplied::new(index, effects, locked_at));
     }

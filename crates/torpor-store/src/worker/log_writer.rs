@@ -94,6 +94,7 @@ impl LogWriter {
         {
             self.last_sequence += 1;
             let (sequence, after_sync) = (self.last_sequence, mem::take(&mut self.after_sync));
+            self.after_sync.persisted.reserve(after_sync.persisted.len().clamp(16, 1024));
             let record = self.items.take_record(mem::take(&mut self.encoded_items));
             actions.push(WorkerAction::AppendLog { sequence, record });
             self.unsynced.push_back(UnsyncedRecord { sequence, running_time, after_sync });

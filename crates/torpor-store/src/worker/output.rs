@@ -186,7 +186,9 @@ impl Output {
 
     pub fn flush_engine_batch(&mut self, engine: &CachedEngine) {
         if !self.engine_batch.is_empty() {
-            engine.write_without_waiting(mem::take(&mut self.engine_batch));
+            let commits = Vec::with_capacity(self.engine_batch.commits.len().clamp(16, 1024));
+            let next_batch = WriteBatch { commits, ..WriteBatch::default() };
+            engine.write_without_waiting(mem::replace(&mut self.engine_batch, next_batch));
         }
     }
 

@@ -4,6 +4,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use torpor_engine::WriteBatch;
 use torpor_proto::message::{DataChunk, QueryId, RegionBody};
 use torpor_proto::placement::GcSafePoint;
 use torpor_proto::range_safe_points::RangeSafePoints;
@@ -119,13 +120,18 @@ impl Worker {
         let Some(pull) = pulls.find_replaying_pull(region, id) else { return };
         let loaded =
             loaded.unwrap_or(AppliedEntries { base: pull.offer.applied, entries: Vec::new() });
-        let (mut state, mut chunk) = (pull.offer.state.clone(), Box::<DataChunk>::default());
+        let (mut state, mut batch) = (pull.offer.state.clone(), WriteBatch::default());
         for (index, entry) in (loaded.base.index.0 + 1..).zip(&loaded.entries) {
             // A log-only replica has accepted no change of its range.
-            let effects = state.apply_entry(LogIndex(index), &entry.data);
-            chunk.writes.extend(effects.write.map(Arc::unwrap_or_clone));
-            chunk.retry_records.extend(effects.record);
+            state.apply_entry(LogIndex(index), &entry.data).move_to_batch(&mut batch);
+            batch.decode_commits();
         }
+        let writes = batch.writes.into_iter().map(Arc::unwrap_or_clone).collect();
+        let chunk = Box::new(DataChunk {
+            writes,
+            retry_records: batch.retry_records,
+            ..Default::default()
+        });
         pull.replay = Some(Replay::Importing(loaded.get_last_position(), Box::new(state)));
         output.counters.increment(Counter::LogReplays);
         self.import_bounds.raise_bound(region, &chunk, output);

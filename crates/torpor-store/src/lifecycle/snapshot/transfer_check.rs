@@ -135,7 +135,7 @@ mod tests {
     fn create_chunks() -> Vec<DataChunk> {
         let versions = [("a", 2, false), ("a", 1, false), ("b", 4, true), ("b", 3, false)];
         let writes = versions.map(|(key, ts, is_deletion)| create_write(key, ts, is_deletion));
-        let record = Effects::for_write(writes[0].clone().into(), 5, None).record.unwrap();
+        let record = *Effects::for_write(writes[0].clone().into(), 5, None).record.unwrap();
         let chunks = writes.map(|write| DataChunk { writes: vec![write], ..Default::default() });
         [&chunks[..], &[DataChunk { retry_records: vec![record], ..Default::default() }]].concat()
     }

@@ -93,9 +93,10 @@ impl CrashedStore {
         let record = self.records.get_mut(&region).unwrap();
         let index = record.applied.index.next();
         (record.applied, record.hard_state) = (LogPosition { index, term: entry.term }, HARD_STATE);
-        let effects = record.state.apply_entry(index, &entry.data);
-        self.engine
-            .write(WriteBatch { writes: Vec::from_iter(effects.write), ..WriteBatch::default() });
+        let (mut effects, mut batch) =
+            (record.state.apply_entry(index, &entry.data), WriteBatch::default());
+        effects.move_to_batch(&mut batch);
+        self.engine.write(batch);
         if let Some(state) = effects.change.and_then(|change| change.child) {
             self.records.insert(state.descriptor.id, RegionRecord::for_new_region(REPLICA, state));
         }

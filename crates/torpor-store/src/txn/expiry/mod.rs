@@ -16,6 +16,7 @@ use torpor_engine::Engine;
 use torpor_proto::elapsed_time::ElapsedTime;
 use torpor_proto::limits::MAX_LOCK_WAIT;
 use torpor_proto::txn::{CommittedWrite, Mutation, TxnHeader};
+use torpor_proto::write_view::WriteView;
 use torpor_proto::{Epoch, Key, KeyRange, MonotonicTime, RegionId, Term, Timestamp, TxnId};
 
 use self::clock::ExpiryClock;
@@ -181,9 +182,9 @@ impl Expiries {
     }
 
     /// Takes every write that a leader appends.
-    pub(super) fn record_write(&mut self, state: &RegionState, term: Term, write: &CommittedWrite) {
+    pub(super) fn record_write(&mut self, state: &RegionState, term: Term, write: WriteView<'_>) {
         if self.schedules.contains_key(&state.descriptor.id)
-            || write.mutations.iter().any(|mutation| mutation.get_expiry().is_some())
+            || write.list_mutations().any(|mutation| mutation.get_expiry().is_some())
         {
             let max_bytes = self.get_max_schedule_bytes(state.descriptor.id);
             self.get_schedule(state, term).record_write(write, max_bytes);
@@ -249,7 +250,7 @@ impl Replica {
             let entries = self.get_pipeline().into_iter().flat_map(|pipeline| &pipeline.unapplied);
             entries
                 .flat_map(|entry| &entry.write)
-                .for_each(|write| schedule.record_write(write, max_bytes));
+                .for_each(|write| schedule.record_write(write.get_view(), max_bytes));
             expiries.waiting_scans.push_back(*leadership);
         }
         // A region with more due keys takes its turn after the others.
@@ -339,7 +340,7 @@ impl Proposer<'_> {
             header,
             vec![Mutation::Expire { key: key.clone() }],
         ));
-        expiries.record_write(state, term, &write);
+        expiries.record_write(state, term, WriteView::Decoded(&write));
         let current_ms = expiries.clock.get_current_ms();
         let next_ms = expiries.get_schedule(state, term).get_inherited_expiry_ms(current_ms);
         let next_expiry_ms = (next_ms != NEVER_MS).then_some(next_ms);

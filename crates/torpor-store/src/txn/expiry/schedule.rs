@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 use torpor_engine::Engine;
 use torpor_proto::expiry::Expiry;
-use torpor_proto::txn::CommittedWrite;
+use torpor_proto::write_view::WriteView;
 use torpor_proto::{Key, KeyRange, Timestamp};
 
 use super::clock::ExpiryClock;
@@ -144,7 +144,7 @@ impl Schedule {
         }
     }
 
-    fn remove_key(&mut self, key: &Key) -> Option<Deadline> {
+    fn remove_key(&mut self, key: &[u8]) -> Option<Deadline> {
         let (key, deadline) = self.deadlines.remove_entry(key)?;
         self.byte_count -= KEY_OVERHEAD_BYTES + key.len();
         self.proposed_count -= usize::from(deadline.is_proposed);
@@ -152,8 +152,8 @@ impl Schedule {
         Some(deadline)
     }
 
-    pub(super) fn record_write(&mut self, write: &CommittedWrite, max_bytes: usize) {
-        for mutation in &write.mutations {
+    pub(super) fn record_write(&mut self, write: WriteView<'_>, max_bytes: usize) {
+        for mutation in write.list_mutations() {
             // A copy, since the key may share the buffer of a large entry.
             let copy_key = || Key::copy_from_slice(mutation.key());
             self.remove_key(mutation.key());
@@ -163,7 +163,8 @@ impl Schedule {
             if let Some(expiry) =
                 mutation.get_expiry().filter(|it| it.deadline_ms < self.horizon_ms)
             {
-                let (due_ms, partition_hash) = (expiry.deadline_ms, write.header.partition_hash);
+                let (due_ms, partition_hash) =
+                    (expiry.deadline_ms, write.get_header().partition_hash);
                 self.insert_key(
                     copy_key(),
                     Deadline { due_ms, expiry, partition_hash, is_proposed: false },
@@ -228,6 +229,7 @@ impl Schedule {
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
+    use torpor_proto::txn::CommittedWrite;
 
     use torpor_engine::{MemoryEngine, WriteBatch};
     use torpor_proto::MonotonicTime;
@@ -257,7 +259,7 @@ mod tests {
         let mut commit_timestamps = 1..;
         let mut commit_put = |schedule: &mut Schedule, key, deadline_ms| {
             let write = create_write(commit_timestamps.next().unwrap(), key, deadline_ms);
-            schedule.record_write(&write, MAX_BYTES);
+            schedule.record_write(WriteView::Decoded(&write), MAX_BYTES);
             engine.write(WriteBatch { writes: vec![write.into()], ..WriteBatch::default() });
         };
         (0..20).for_each(|key| commit_put(&mut schedule, key, Some(50 - u64::from(key))));
@@ -284,7 +286,7 @@ mod tests {
     fn listed_key_that_is_not_due_delays_no_scan() {
         let mut schedule = Schedule::new(100);
         assert!(schedule.try_start_scan(100));
-        schedule.record_write(&create_write(1, 0, Some(9000)), MAX_BYTES);
+        schedule.record_write(WriteView::Decoded(&create_write(1, 0, Some(9000))), MAX_BYTES);
         schedule.finish_scan(Schedule::new(150), MAX_BYTES);
         assert_eq!(schedule.get_next_step_ms(), 150);
     }

@@ -12,12 +12,12 @@ use torpor_proto::add::AddFailure;
 use torpor_proto::disaster::Gap;
 use torpor_proto::keys::merge_ranges;
 use torpor_proto::txn::{
-    AttemptId, CommittedWrite, Condition, Expected, Mutation, Outcome, ReadSet, RecordedOutcome,
-    RetryKey, Txn, find_mutation, list_adds, slice_mutations,
+    AttemptId, Condition, Expected, Mutation, Outcome, ReadSet, RecordedOutcome, RetryKey, Txn,
+    find_mutation, list_adds, slice_mutations,
 };
 use torpor_proto::{Error, Key, KeyRange, Timestamp};
 
-use super::pipeline::Pipeline;
+use super::pipeline::{Pipeline, Unapplied};
 use super::prefetch::Prefetched;
 use super::proposer::Proposer;
 use super::validation_budget::CostMeter;
@@ -25,6 +25,7 @@ use super::{CounterValue, Proposal};
 use crate::Counter;
 use crate::feed::RecentWrites;
 use crate::read::check_history;
+use crate::region::SharedWrite;
 
 /// Looking up more keys takes long enough to belong on another thread, even if all are cached.
 const MAX_CACHED_READS: usize = 16;
@@ -91,10 +92,11 @@ pub(super) fn is_key_changed(
 /// Returns a span that one of `writes` changes.
 fn search_writes<'a>(
     spans: &[KeyRange],
-    mut writes: impl Iterator<Item = &'a CommittedWrite>,
+    writes: impl Iterator<Item = &'a SharedWrite>,
 ) -> Option<KeyRange> {
     let mut merged_spans = None;
-    writes.find_map(|CommittedWrite { mutations, .. }| {
+    writes.filter(|write| write.may_overlap(spans)).find_map(|write| {
+        let mutations = &write.get_decoded().mutations;
         if spans.len() <= mutations.len().max(MAX_CACHED_READS) {
             return spans.iter().find(|span| !slice_mutations(mutations, span).is_empty()).cloned();
         }
@@ -214,8 +216,8 @@ impl<'a> Validator<'a> {
         if !self.pipeline.keys.contains(&key.anchor_key) {
             return None;
         }
-        let mut records = self.pipeline.unapplied.iter().filter_map(|entry| entry.record.as_ref());
-        Some(records.find(|record| record.key.id == key.id && record.key == *key)?.outcome.clone())
+        let mut records = self.pipeline.unapplied.iter().filter_map(Unapplied::find_retry_record);
+        Some(records.find(|record| record.has_key(key))?.outcome)
     }
 
     pub fn find_outcome(&self, key: &RetryKey) -> Result<Option<RecordedOutcome>, CacheMiss> {
@@ -288,6 +290,7 @@ impl<'a> Validator<'a> {
         let list_writes =
             |it: &Prefetched| self.recent_writes.list_writes(it.complete_ts, Timestamp::MAX);
         for write in self.prefetched.and_then(list_writes).into_iter().flatten() {
+            let write = write.get_decoded();
             for mutation in &write.mutations {
                 versions.insert(mutation.key(), Version::from_mutation(mutation, write.commit_ts));
             }
@@ -296,15 +299,15 @@ impl<'a> Validator<'a> {
     }
 
     /// Lists the unapplied writes, the newest first.
-    fn list_unapplied_writes(&self) -> impl Iterator<Item = &CommittedWrite> {
-        self.pipeline.unapplied.iter().rev().filter_map(|entry| entry.write.as_deref())
+    fn list_unapplied_writes(&self) -> impl Iterator<Item = &SharedWrite> {
+        self.pipeline.unapplied.iter().rev().filter_map(|entry| entry.write.as_ref())
     }
 
     fn find_unapplied_version(&self, key: &[u8]) -> Option<Version> {
         if !self.pipeline.keys.contains(key) {
             return None;
         }
-        self.list_unapplied_writes().find_map(|write| {
+        self.list_unapplied_writes().map(SharedWrite::get_decoded).find_map(|write| {
             Some(Version::from_mutation(find_mutation(&write.mutations, key)?, write.commit_ts))
         })
     }
@@ -320,10 +323,9 @@ impl<'a> Validator<'a> {
     fn list_searchable_writes(
         &self,
         from_ts: Timestamp,
-    ) -> Option<impl ExactSizeIterator<Item = &CommittedWrite>> {
+    ) -> Option<impl ExactSizeIterator<Item = &SharedWrite>> {
         let writes = self.recent_writes.list_writes(from_ts, Timestamp::MAX)?;
-        (self.prefetched.is_some() || writes.len() <= MAX_SEARCHED_WRITES)
-            .then(|| writes.map(|write| &**write))
+        (self.prefetched.is_some() || writes.len() <= MAX_SEARCHED_WRITES).then_some(writes)
     }
 
     /// A read is usually milliseconds old, so the few writes since then are still in memory.
@@ -349,8 +351,9 @@ impl<'a> Validator<'a> {
                 result => return result,
             }
         }
-        let unapplied_writes =
-            self.list_unapplied_writes().filter(|write| write.commit_ts > read_set.read_ts);
+        let unapplied_writes = self
+            .list_unapplied_writes()
+            .filter(|write| write.get_view().get_commit_ts() > read_set.read_ts);
         Ok(search_writes(&read_set.spans, unapplied_writes.chain(applied_writes.ok_or(CacheMiss)?)))
     }
 

@@ -9,6 +9,8 @@ use torpor_proto::region::{Peer, RegionDescriptor};
 use torpor_proto::request::ClientId;
 use torpor_proto::{LogIndex, NodeId, RegionId, ReplicaId};
 
+use torpor_proto::txn::CommittedWrite;
+
 use super::*;
 use crate::Token;
 use crate::region::{Effects, RegionState};
@@ -49,7 +51,7 @@ impl ColdLeader {
         let mutations = vec![Mutation::Put { key: key.into(), value: value.into() }];
         let write =
             Arc::new(CommittedWrite::new(Timestamp(commit_ts), Default::default(), mutations));
-        self.recent_writes.insert(&write);
+        self.recent_writes.insert(&Arc::clone(&write).into());
         self.pipeline.newest_commit_ts = write.commit_ts;
         self.engine.write(WriteBatch { writes: vec![write], ..WriteBatch::default() });
     }
