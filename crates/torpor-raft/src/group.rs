@@ -75,6 +75,11 @@ impl RaftGroup {
         self.log.prefetch_entries();
     }
 
+    /// Follows [`Self::prefetch`], and loads the data of the next entry to apply.
+    pub fn prefetch_unapplied_entry(&self) {
+        self.log.prefetch_unapplied_entry();
+    }
+
     pub fn get_hard_state(&self) -> HardState {
         self.hard_state
     }

@@ -81,6 +81,18 @@ impl Log {
 
     pub fn prefetch_entries(&self) {
         cpu_cache::prefetch_ends(&self.entries);
+        self.find_unapplied_entry().into_iter().for_each(cpu_cache::prefetch);
+    }
+
+    pub fn prefetch_unapplied_entry(&self) {
+        if let Some(entry) = self.find_unapplied_entry() {
+            entry.data.prefetch_start();
+            cpu_cache::prefetch(&*entry.data);
+        }
+    }
+
+    fn find_unapplied_entry(&self) -> Option<&Entry> {
+        self.entries.get(self.applied.index.0.checked_sub(self.base.index.0)? as usize)
     }
 
     /// Returns the position before the first entry, in memory or stored.
@@ -272,6 +284,9 @@ impl Log {
     }
 
     pub fn discard_through(&mut self, index: LogIndex) {
+        // Each entry's reference count is a cache miss, and atomic updates do not overlap.
+        let count = index.0.saturating_sub(self.base.index.0) as usize;
+        self.entries.iter().take(count).for_each(|entry| entry.data.prefetch_start());
         while self.base.index < index {
             let entry = self.entries.pop_front().expect("index is at most the last index");
             self.entry_bytes -= entry.data.len();

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use rustc_hash::FxHashMap;
 use torpor_proto::message::ReadScope;
 use torpor_proto::request::{Reply, Response};
-use torpor_proto::txn::{AttemptId, RetryRecord};
+use torpor_proto::txn::{AttemptId, RetryRecord, Txn};
 use torpor_proto::write_view::{MutationView, RetryRecordView};
 use torpor_proto::{LogIndex, MonotonicTime, Timestamp, TxnId, cpu_cache};
 
@@ -153,6 +153,12 @@ impl Pipeline {
         cpu_cache::prefetch_ends(&self.queue);
         cpu_cache::prefetch_ends(&self.unapplied);
         cpu_cache::prefetch_ends(&self.waiters);
+    }
+
+    /// Returns the transaction of the first proposal that waits for a timestamp.
+    pub fn find_next_txn(&self) -> Option<&Txn> {
+        let (Queued::Proposal { submission, .. }, _) = self.queue.front()? else { return None };
+        submission.proposal.get_txn()
     }
 
     pub fn has_locks(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Passes each input of a worker to the replica and the module that it concerns.
 
+use torpor_proto::cpu_cache::BATCH_LENGTH;
 use torpor_proto::message::{RegionBody, RegionMessage};
 use torpor_proto::raft::{RaftBody, RaftMessage};
 use torpor_proto::region::{Peer, RegionAction};
@@ -9,7 +10,7 @@ use torpor_raft::AppliedEntries;
 
 use super::admission::PendingRequest;
 use super::deferred_messages::PeerMessage;
-use super::{Context, TimestampRequester, Worker};
+use super::{Context, PrefetchDepth, TimestampRequester, Worker};
 
 use crate::internal::{DecisionAnswer, DecisionRequester, LocalMessage, WorkerEvent};
 
@@ -255,7 +256,13 @@ impl Worker {
     }
 
     fn handle_timestamps(&mut self, first: Timestamp, count: u32) {
-        for timestamp in (first.0..first.0 + u64::from(count)).map(Timestamp) {
+        for offset in 0..count as usize {
+            if offset % BATCH_LENGTH == 0 {
+                let length = BATCH_LENGTH.min(count as usize - offset);
+                let leaders = self.context.output.timestamp_requests.list_leaders(length);
+                self.prefetch_replicas(leaders.map(|region| (region, PrefetchDepth::Proposal)));
+            }
+            let timestamp = Timestamp(first.0 + offset as u64);
             self.context.env.newest_ts = self.context.env.newest_ts.max(timestamp);
             match self.context.output.timestamp_requests.take_oldest() {
                 (request_id, TimestampRequester::Leader(region)) => {

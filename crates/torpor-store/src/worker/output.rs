@@ -47,6 +47,14 @@ impl TimestampRequests {
         TimestampRequestId(self.answered_count + self.holders.len() as u64)
     }
 
+    /// Lists the regions of the leaders among the `count` oldest requesters.
+    pub fn list_leaders(&self, count: usize) -> impl Iterator<Item = RegionId> {
+        self.holders.iter().take(count).filter_map(|holder| match holder {
+            TimestampRequester::Leader(region) => Some(*region),
+            TimestampRequester::Read(_) => None,
+        })
+    }
+
     pub fn take_oldest(&mut self) -> (TimestampRequestId, TimestampRequester) {
         self.answered_count += 1;
         let holder = self.holders.pop_front().expect("every timestamp was requested");

@@ -7,13 +7,19 @@ use torpor_proto::cpu_cache::{BATCH_LENGTH, prefetch};
 use super::Worker;
 use crate::replica::Activity;
 
+const MAX_PREFETCHED_MUTATIONS: usize = 4;
+
 /// How much of a replica the caller is about to use.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd)]
 pub enum PrefetchDepth {
     /// What a read needs.
     State,
     /// Also the log and the queues of an awake replica.
     Queues,
+    /// Also the transaction that gets the next timestamp.
+    Proposal,
+    /// `Queues`, and what a round uses.
+    Round,
 }
 
 impl Worker {
@@ -43,23 +49,34 @@ impl Worker {
                         awake.group.prefetch_state();
                         prefetch(&awake.pipeline);
                     }
-                    PrefetchDepth::Queues => prefetch(&**awake),
+                    _ => prefetch(&**awake),
                 }
                 awake_replicas.push((awake, depth));
             }
         }
         for (awake, depth) in &awake_replicas {
             awake.pipeline.as_deref().into_iter().for_each(prefetch);
-            if *depth == PrefetchDepth::Queues {
+            if *depth >= PrefetchDepth::Queues {
                 awake.group.prefetch();
                 awake.recent_writes.prefetch();
+            }
+            if *depth == PrefetchDepth::Round {
                 awake.barriers.prefetch();
             }
         }
-        for (awake, depth) in awake_replicas {
-            if let (Some(pipeline), PrefetchDepth::Queues) = (&awake.pipeline, depth) {
-                pipeline.prefetch();
-            }
+        awake_replicas.retain(|(_, depth)| *depth >= PrefetchDepth::Queues);
+        for (awake, _) in &awake_replicas {
+            awake.group.prefetch_unapplied_entry();
+            awake.pipeline.iter().for_each(|pipeline| pipeline.prefetch());
+        }
+        awake_replicas.retain(|(_, depth)| *depth == PrefetchDepth::Proposal);
+        let pipelines = awake_replicas.iter().filter_map(|(awake, _)| awake.pipeline.as_deref());
+        let txns = pipelines.filter_map(|pipeline| pipeline.find_next_txn());
+        txns.clone().for_each(prefetch);
+        txns.clone().for_each(|txn| prefetch(&*txn.mutations));
+        for mutation in txns.flat_map(|txn| txn.mutations.iter().take(MAX_PREFETCHED_MUTATIONS)) {
+            prefetch(&**mutation.key());
+            mutation.value().into_iter().for_each(|value| prefetch(&**value));
         }
     }
 
@@ -71,7 +88,7 @@ impl Worker {
         mut visit: impl FnMut(&mut Self, &T),
     ) {
         for batch in items.chunks(BATCH_LENGTH) {
-            let regions = batch.iter().map(|item| (get_region(item), PrefetchDepth::Queues));
+            let regions = batch.iter().map(|item| (get_region(item), PrefetchDepth::Round));
             self.prefetch_replicas(regions);
             batch.iter().for_each(|item| visit(self, item));
         }
