@@ -121,7 +121,7 @@ impl<S: Store> Shard<S> {
             Error::OutcomeUnknown(_) | Error::Unavailable(_) => kind == PreloadKind::ColdRows,
             error => is_overload(error),
         };
-        let commit = async || self.get_clients()[0].commit(mutations.clone()).await;
+        let commit = async || self.get_clients()[0].commit_bulk(mutations.clone()).await;
         let commit_ts = self.retry_call(is_repeatable, commit).await?;
         for (target, checksum) in hot_rows {
             checker.record_committed(target, commit_ts, checksum);

@@ -79,6 +79,11 @@ pub trait Store: Sized + 'static {
     /// other error it never does.
     async fn commit(&self, mutations: Vec<Mutation>) -> Result<Timestamp, Error>;
 
+    /// Is `commit` for the preload, which may wait beyond its timeout for a store that is overloaded.
+    async fn commit_bulk(&self, mutations: Vec<Mutation>) -> Result<Timestamp, Error> {
+        self.commit(mutations).await
+    }
+
     /// Returns a timestamp at or above every commit so far, and below every later one.
     async fn get_timestamp(&self) -> Result<Timestamp, Error>;
 

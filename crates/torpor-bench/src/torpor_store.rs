@@ -143,6 +143,10 @@ impl Store for TorporStore {
         self.client.write(mutations).await
     }
 
+    async fn commit_bulk(&self, mutations: Vec<Mutation>) -> Result<Timestamp, Error> {
+        self.client.with_overload_wait().write(mutations).await
+    }
+
     async fn get_timestamp(&self) -> Result<Timestamp, Error> {
         self.client.get_router().get_timestamp(self.timeout).await
     }
