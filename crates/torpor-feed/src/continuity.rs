@@ -110,7 +110,7 @@ fn check_continuity(
         (&feed.definition, &state.acknowledged, checkpoint.timestamp);
     let (has_same_keys, is_own_session, covers_stored_ts) = match &definition.purpose {
         Some(FeedPurpose::Restored(restored)) if restored.source_cluster == checkpoint.cluster => {
-            let created_ts = restored.get_source_created_ts(definition.shard_count);
+            let created_ts = restored.source_created_ts;
             let starts = restored.shard_starts.get(index as usize);
             (
                 checkpoint.matches_source_ranges(definition, filter)?,
@@ -405,12 +405,14 @@ mod tests {
             (None, true, 50, 110, true),
         ] {
             let mut feed = create_feed("a", 100, has_initial_scan);
-            let entries = [(40, 100)].into_iter().chain(created_ts.map(|ts| (ts, 0)));
+            let source_created_ts = Timestamp(created_ts.unwrap_or(0));
             let purpose = Some(FeedPurpose::Restored(RestoredFeed {
                 source_cluster: ClusterId(1),
                 source_restart_id: TimelineId::UNKNOWN,
                 restored_ts: Timestamp(80),
-                shard_starts: entries.map(|it| (Timestamp(it.0), Timestamp(it.1))).collect(),
+                shard_starts: vec![(Timestamp(40), Timestamp(100))],
+                source_created_ts,
+                first_created_ts: source_created_ts,
                 end_ts: Timestamp(120),
             }));
             feed.definition = FeedDefinition { purpose, ..(*feed.definition).clone() }.into();

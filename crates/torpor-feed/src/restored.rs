@@ -65,10 +65,7 @@ fn find_search_start(
 ) -> Result<Timestamp, Error> {
     let has_same_keys = checkpoint.matches_source_ranges(definition, &FeedFilter::default())?;
     let (timestamp, restored_ts) = (checkpoint.timestamp, restored.restored_ts);
-    let starts = restored
-        .shard_starts
-        .get(shard_index as usize)
-        .filter(|_| shard_index < definition.shard_count);
+    let starts = restored.shard_starts.get(shard_index as usize);
     let &(acknowledged_ts, start_ts) = starts
         .ok_or_else(|| Error::InvalidArgument(format!("the feed has no shard {shard_index}")))?;
     let cause = if timestamp > restored_ts {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::named_feed::{HOLD_NAME_PREFIX, NamedFeed};
+use crate::named_feed::{FeedDefinition, HOLD_NAME_PREFIX, NamedFeed};
 use crate::timeline::TimelineId;
 use crate::{ClusterId, Timestamp, TxnId};
 
@@ -46,23 +46,89 @@ pub enum FeedPurpose {
 
 /// Maps the positions of a feed in the cluster that was backed up to positions in this one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedRestoredFeed", into = "EncodedRestoredFeed")]
 pub struct RestoredFeed {
     pub source_cluster: ClusterId,
     /// A checkpoint of an earlier timeline may be from a history that a rollback has abandoned.
     pub source_restart_id: TimelineId,
     /// The source's changes above this timestamp are lost.
     pub restored_ts: Timestamp,
-    /// For each shard, its acknowledged timestamp in the source, and the same position here. One more entry
-    /// begins with the feed's `created_ts` in the source. Release 0.3.0 neither writes nor reads it.
+    /// For each shard, its acknowledged timestamp in the source, and the same position here, which is above zero.
     pub shard_starts: Vec<(Timestamp, Timestamp)>,
     /// From a shard's start up to this timestamp, each transaction repeats one of the source, in order.
     pub end_ts: Timestamp,
+    /// The feed's `created_ts` in the source. Zero if release 0.3.0 has restored it.
+    pub source_created_ts: Timestamp,
+    /// The same in the first cluster of a chain of restores, as far as its backups have recorded that.
+    pub first_created_ts: Timestamp,
 }
 
-impl RestoredFeed {
-    /// Returns zero if release 0.3.0 has restored the feed.
-    pub fn get_source_created_ts(&self, shard_count: u32) -> Timestamp {
-        self.shard_starts.get(shard_count as usize).map_or(Timestamp::ZERO, |entry| entry.0)
+/// Clients of release 0.4.0 decode this in any cluster version, so it can gain no field. The two creation
+/// times follow the shards' entries, each with a position of zero.
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "RestoredFeed")]
+struct EncodedRestoredFeed {
+    source_cluster: ClusterId,
+    source_restart_id: TimelineId,
+    restored_ts: Timestamp,
+    shard_starts: Vec<(Timestamp, Timestamp)>,
+    end_ts: Timestamp,
+}
+
+impl From<RestoredFeed> for EncodedRestoredFeed {
+    fn from(feed: RestoredFeed) -> Self {
+        let RestoredFeed {
+            source_cluster,
+            source_restart_id,
+            restored_ts,
+            mut shard_starts,
+            end_ts,
+            source_created_ts,
+            first_created_ts,
+        } = feed;
+        // A feed of an earlier release keeps its bytes, and so its part of a checksum.
+        let entry_count = match first_created_ts == source_created_ts {
+            true => usize::from(source_created_ts != Timestamp::ZERO),
+            false => 2,
+        };
+        let entries = [source_created_ts, first_created_ts].map(|it| (it, Timestamp::ZERO));
+        shard_starts.extend(&entries[..entry_count]);
+        Self { source_cluster, source_restart_id, restored_ts, shard_starts, end_ts }
+    }
+}
+
+impl From<EncodedRestoredFeed> for RestoredFeed {
+    fn from(feed: EncodedRestoredFeed) -> Self {
+        let EncodedRestoredFeed {
+            source_cluster,
+            source_restart_id,
+            restored_ts,
+            shard_starts,
+            end_ts,
+        } = feed;
+        let (shard_starts, creations): (Vec<_>, Vec<_>) =
+            shard_starts.into_iter().partition(|it| it.1 != Timestamp::ZERO);
+        let [source_created_ts, first_created_ts] =
+            [creations.first(), creations.last()].map(|it| it.map_or(Timestamp::ZERO, |it| it.0));
+        Self {
+            source_cluster,
+            source_restart_id,
+            restored_ts,
+            shard_starts,
+            end_ts,
+            source_created_ts,
+            first_created_ts,
+        }
+    }
+}
+
+impl FeedDefinition {
+    /// Returns `None` unless the feed is restored.
+    pub fn find_first_created_ts(&self) -> Option<Timestamp> {
+        match &self.purpose {
+            Some(FeedPurpose::Restored(restored)) => Some(restored.first_created_ts),
+            _ => None,
+        }
     }
 }
 
@@ -73,4 +139,31 @@ pub fn get_original_ts(id: TxnId) -> Timestamp {
 
 pub fn set_original_ts(id: &mut TxnId, original_ts: Timestamp) {
     id.0[8..].copy_from_slice(&original_ts.0.to_be_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn restored_feed_of_each_release_keeps_its_bytes() {
+        for (creations, expected) in
+            [(&[][..], [0, 0]), (&[7], [7, 7]), (&[7, 3], [7, 3]), (&[7, 0], [7, 0])]
+        {
+            let starts = [(Timestamp(40), Timestamp(100)), (Timestamp(50), Timestamp(110))];
+            let entries = creations.iter().map(|it| (Timestamp(*it), Timestamp::ZERO));
+            let bytes = codec::encode(&EncodedRestoredFeed {
+                source_cluster: ClusterId(1),
+                source_restart_id: TimelineId::UNKNOWN,
+                restored_ts: Timestamp(80),
+                shard_starts: starts.into_iter().chain(entries).collect(),
+                end_ts: Timestamp(120),
+            });
+            let feed: RestoredFeed = codec::decode(&bytes).unwrap();
+            assert_eq!(feed.shard_starts, starts);
+            assert_eq!([feed.source_created_ts.0, feed.first_created_ts.0], expected);
+            assert_eq!(codec::encode(&feed), bytes);
+        }
+    }
 }

@@ -4,6 +4,7 @@ Trigger: no sink runs between the restores. With `--control`, the sink starts af
 """
 
 import sys
+import time
 
 from harness import Cluster, finish
 from support import CLUSTER_OPTIONS, Kafka, run_sink
@@ -19,6 +20,12 @@ with (
     assert run_sink(source, "billing", kafka, "--until", client.put("charge/1", "1200"))[0] == 0
     source.run_command("backup", source.directory / "backup")
     assert run_sink(source, "billing", kafka, "--until", client.put("charge/1", "300"))[0] == 0
+    if "--late" in sys.argv:
+        client.create_feed("other", prefixes=["other/"])
+        # The search reads its first records whatever their age.
+        client.commit({f"other/{index}": "1" for index in range(1000)})
+        assert run_sink(source, "other", kafka, "--until", client.put("other/last", "1"))[0] == 0
+        time.sleep(12)
     first_target.run_command("restore", source.directory / "backup")
     first_target.run_command("backup", first_target.directory / "backup")
     second_target.run_command("restore", first_target.directory / "backup")

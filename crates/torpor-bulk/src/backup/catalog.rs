@@ -51,6 +51,9 @@ pub(super) struct Catalog {
 pub(super) struct SavedFeed {
     pub name: String,
     pub created_ts: Timestamp,
+    /// Set if the feed was itself restored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_created_ts: Option<Timestamp>,
     pub definition: FeedDefinition,
     /// What each shard has acknowledged.
     pub positions: Vec<FeedPosition>,
@@ -69,7 +72,7 @@ pub(super) struct SavedChange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum SavedEntry {
-    Feed(SavedFeed),
+    Feed(Box<SavedFeed>),
     Settings(Vec<Setting>),
 }
 
@@ -78,6 +81,7 @@ impl From<NamedFeed> for SavedFeed {
         Self {
             name: feed.name,
             created_ts: feed.created_ts,
+            first_created_ts: feed.definition.find_first_created_ts(),
             definition: FeedDefinition { purpose: None, ..FeedDefinition::clone(&feed.definition) },
             positions: feed.shards.into_iter().map(|shard| shard.acknowledged).collect(),
             totals: BTreeMap::new(),
@@ -153,7 +157,7 @@ impl Catalog {
         };
         catalog.changes.extend(changes.iter().map(|change| {
             let previous = match change.previous.clone() {
-                CatalogEntry::Feed(feed) => SavedEntry::Feed(feed.into()),
+                CatalogEntry::Feed(feed) => SavedEntry::Feed(Box::new(feed.into())),
                 CatalogEntry::Settings(all) => SavedEntry::Settings(list_changed_settings(all)),
             };
             SavedChange { received_ts: change.received_ts, previous }
@@ -174,7 +178,7 @@ impl Catalog {
                 SavedEntry::Settings(settings) => self.settings = settings,
                 SavedEntry::Feed(feed) => {
                     self.feeds.retain(|other| other.name != feed.name);
-                    self.feeds.push(feed);
+                    self.feeds.push(*feed);
                 }
             }
         }

@@ -163,6 +163,8 @@ mod tests {
             restored_ts: Timestamp(100),
             shard_starts: vec![(Timestamp(80), Timestamp(280))],
             end_ts: Timestamp(300),
+            source_created_ts: Timestamp(10),
+            first_created_ts: Timestamp(10),
         };
         for (cluster, timeline, write_ts, end_ts, start_ts, expected) in [
             (1, 50, 100, 400, 280, Ok(401)),

@@ -39,10 +39,7 @@ impl TopicCheck {
         (definition, created_ts): (FeedDefinition, Timestamp),
         discarded_ts: Option<Timestamp>,
     ) -> Self {
-        let created_ts = match &definition.purpose {
-            Some(FeedPurpose::Restored(it)) => it.get_source_created_ts(definition.shard_count),
-            _ => created_ts,
-        };
+        let created_ts = definition.find_first_created_ts().unwrap_or(created_ts);
         let min_write_time_ms = created_ts.saturating_sub(SEARCH_MARGIN).physical_ms();
         let query = ProgressQuery { feed, shard, min_write_time_ms };
         Self { client, topic, query, definition, discarded_ts }

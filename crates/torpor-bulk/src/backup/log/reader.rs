@@ -196,6 +196,7 @@ mod tests {
         std::fs::create_dir_all(directory.path().join(log.get_shard_directory(0))).unwrap();
         let (name, created_ts, definition) = ("billing".into(), Timestamp(5), Default::default());
         let feeds = vec![SavedFeed {
+            first_created_ts: None,
             name,
             created_ts,
             definition,

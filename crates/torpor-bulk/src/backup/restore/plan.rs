@@ -98,7 +98,9 @@ impl RestorePlan {
             source_restart_id: self.catalog.restart_id,
             restored_ts: self.timestamp,
             end_ts,
-            shard_starts: starts.chain([(feed.created_ts, Timestamp::ZERO)]).collect(),
+            shard_starts: starts.collect(),
+            source_created_ts: feed.created_ts,
+            first_created_ts: feed.first_created_ts.unwrap_or(feed.created_ts),
         };
         let purpose = Some(FeedPurpose::Restored(restored));
         Ok(FeedDefinition { purpose, ..feed.definition.clone() })
@@ -336,6 +338,7 @@ mod tests {
             let positions = [Some(""), scan_key]
                 .map(|key| FeedPosition { timestamp, scan_key: key.map(Into::into) });
             let feed = SavedFeed {
+                first_created_ts: None,
                 name: "mirror".into(),
                 created_ts: timestamp,
                 definition: FeedDefinition { shard_count: 2, shard_by, ..Default::default() },
