@@ -21,4 +21,4 @@ that were busy, which shows a job that needs more. Scripts that only wait still 
   machine, the seven took 15 to 27 s each with 0.4.0.
 - **The upgrade.** A second binary would double the build. So the short form opens the previous release's fixture, and restarts and finalizes it under load. It covers both versions'
   encodings, but **no node of the previous release**. That still needs `make release-upgrade-test`.
-- **Mutations.** The build contains all of them, so one that no longer compiles fails CI. Twelve run, one for each protocol.
+- **Mutations.** The build contains all those of the simulator's crates, so one that no longer compiles fails CI. Twelve run, one for each protocol.

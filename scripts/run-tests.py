@@ -130,7 +130,7 @@ def list_process_jobs() -> Iterator[Job]:
 
 
 def list_mutation_jobs() -> Iterator[Job]:
-    """The build has every mutation of the table, so it fails if one of them is outdated."""
+    """The build has every mutation of the simulator's crates, so it fails if one is outdated."""
     yield Job("mutation/sample", ["target/release/torpor-mutation", "--quick", *MUTATIONS])
 
 

@@ -62,7 +62,11 @@ fn main() -> Result<()> {
     let patched_sources = patch::patch_sources(&workspace_directory, &table)?;
     workspace::copy_workspace(&workspace_directory, &copy_directory, &patched_sources)?;
     eprintln!("Building {}", copy_directory.display());
-    let executables = workspace::build_executables(&copy_directory, job_count)?;
+    // A quick run starts only the test that each mutation names.
+    let is_needed = |package: &str| {
+        !quick || mutations.iter().any(|it| it.get_test().is_some_and(|(name, _)| name == package))
+    };
+    let executables = workspace::build_executables(&copy_directory, is_needed, job_count)?;
 
     let runner = &Runner { executables };
     let mutation_results = run_in_parallel(&mutations, job_count, |mutation| {

@@ -11,7 +11,8 @@ use walkdir::WalkDir;
 
 pub const SIMULATOR_PACKAGE: &str = "torpor-sim";
 /// The packages whose own tests also run for the mutations of their code.
-pub const TESTED_PACKAGES: [&str; 10] = [
+pub const TESTED_PACKAGES: [&str; 11] = [
+    "torpor-bulk",
     "torpor-engine",
     "torpor-feed",
     "torpor-flow",
@@ -68,8 +69,14 @@ fn list_files(root: &Path) -> Result<Vec<PathBuf>> {
     Ok(files.map(|entry| entry.into_path()).collect())
 }
 
-pub fn build_executables(copy_directory: &Path, job_count: usize) -> Result<Executables> {
-    let packages = TESTED_PACKAGES.into_iter().chain([SIMULATOR_PACKAGE]);
+/// Builds the simulator, and the tests of those `TESTED_PACKAGES` that `is_needed` accepts.
+pub fn build_executables(
+    copy_directory: &Path,
+    is_needed: impl Fn(&str) -> bool,
+    job_count: usize,
+) -> Result<Executables> {
+    let packages =
+        TESTED_PACKAGES.into_iter().filter(|it| is_needed(it)).chain([SIMULATOR_PACKAGE]);
     let output = Command::new(env!("CARGO"))
         .args(["test", "--release", "--no-run", "--lib", "--test", "*", "--quiet"])
         .args(["--message-format=json-render-diagnostics", &format!("--jobs={job_count}")])
