@@ -48,7 +48,7 @@ fault-test: prerequisites
 
 # Removes each rule from a copy of the source, and fails unless a checker or a test detects that.
 mutation-test: prerequisites
-	$(CARGO) run --release --locked -p torpor-mutation
+	$(CARGO) run --release --locked -p torpor-mutation -- $(ARGUMENTS)
 
 # Runs the decoders under libFuzzer. Needs `cargo install --locked cargo-fuzz`. `make test` runs them on seeded inputs.
 FUZZ_SECONDS ?= 600

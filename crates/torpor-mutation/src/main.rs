@@ -34,6 +34,9 @@ struct Args {
     /// Skips what runs every script: the redundant mutations, and the search for another detection.
     #[arg(long)]
     quick: bool,
+    /// Only checks that the mutations compile.
+    #[arg(long)]
+    check: bool,
     /// The number of processes [default: the number of cores].
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
@@ -45,7 +48,7 @@ fn get_workspace_directory() -> PathBuf {
 }
 
 fn main() -> Result<()> {
-    let Args { name_filters, seeds, redundancy_seeds, quick, jobs } = Args::parse();
+    let Args { name_filters, seeds, redundancy_seeds, quick, check, jobs } = Args::parse();
     let job_count = jobs.or(thread::available_parallelism().ok()).map_or(1, usize::from);
     let workspace_directory = get_workspace_directory();
     let table = Table::load(&workspace_directory)?;
@@ -61,6 +64,11 @@ fn main() -> Result<()> {
     let copy_directory = workspace_directory.join("target/mutation");
     let patched_sources = patch::patch_sources(&workspace_directory, &table)?;
     workspace::copy_workspace(&workspace_directory, &copy_directory, &patched_sources)?;
+    if check {
+        let edits = mutations.iter().flat_map(|mutation| &mutation.edits);
+        let packages = edits.filter_map(|edit| edit.file.split('/').next()).collect();
+        return workspace::check_packages(&copy_directory, packages);
+    }
     eprintln!("Building {}", copy_directory.display());
     // A quick run starts only the test that each mutation names.
     let is_needed = |package: &str| {

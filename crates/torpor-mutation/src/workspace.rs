@@ -69,6 +69,26 @@ fn list_files(root: &Path) -> Result<Vec<PathBuf>> {
     Ok(files.map(|entry| entry.into_path()).collect())
 }
 
+/// Fails unless the patched `packages` compile.
+pub fn check_packages(copy_directory: &Path, packages: BTreeSet<&str>) -> Result<()> {
+    let status = create_cargo_command(copy_directory)
+        .args(["check", "--quiet", "--keep-going", "--message-format=short"])
+        .args(packages.into_iter().flat_map(|package| ["--package", package]))
+        .status()
+        .context("cannot run cargo")?;
+    ensure!(status.success(), "{} does not compile", copy_directory.display());
+    Ok(())
+}
+
+fn create_cargo_command(copy_directory: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO"));
+    command
+        .current_dir(copy_directory)
+        .env("CARGO_TARGET_DIR", copy_directory.join("target"))
+        .env("RUSTFLAGS", "--cap-lints=allow");
+    command
+}
+
 /// Builds the simulator, and the tests of those `TESTED_PACKAGES` that `is_needed` accepts.
 pub fn build_executables(
     copy_directory: &Path,
@@ -77,15 +97,12 @@ pub fn build_executables(
 ) -> Result<Executables> {
     let packages =
         TESTED_PACKAGES.into_iter().filter(|it| is_needed(it)).chain([SIMULATOR_PACKAGE]);
-    let output = Command::new(env!("CARGO"))
+    let output = create_cargo_command(copy_directory)
         .args(["test", "--release", "--no-run", "--lib", "--test", "*", "--quiet"])
         .args(["--message-format=json-render-diagnostics", &format!("--jobs={job_count}")])
         .args(packages.flat_map(|package| ["--package", package]))
-        .current_dir(copy_directory)
-        .env("CARGO_TARGET_DIR", copy_directory.join("target"))
         .env("CARGO_PROFILE_RELEASE_DEBUG", "false")
         .env("CARGO_PROFILE_RELEASE_INCREMENTAL", "true")
-        .env("RUSTFLAGS", "--cap-lints=allow")
         .stderr(Stdio::inherit())
         .output()
         .context("cannot run cargo")?;
