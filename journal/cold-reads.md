@@ -3,7 +3,7 @@
 ## Gets
 
 A table file had one filter and one index, and a cache miss read them whole: 330 to 530 KB for one row. Both now have partitions
-of 4 KiB, and only their top level is pinned.
+of 4 KiB, and only their top level was pinned, until [long keys](bugs/long-keys-exceed-store-memory.md) ended that.
 
 `cargo run --release -p torpor-rocksdb --example cold_gets` uses the engine's share of `--memory 256MB`, and evicts the files
 from the page cache before each round of 20,000 uniform gets. These are the bytes per get of the second and third rounds.

@@ -60,7 +60,6 @@ rows without one, and this table is the result. A name with a slash is a script 
 | An interrupted full backup | **None**. `interrupted_full_backup_holds_its_snapshot_for_keep_history` asserts the longer hold, and so fails if that changes |
 | The largest requests meet in a small store | `limits/largest_calls_of_every_kind` |
 | Slow consumers of different large transactions | `limits/slow_rust_feeds_of_distinct_transactions` |
-| Overwrites of the longest keys | `limits/long_keys_exceed_store_memory` |
 | Feeds on a slow link get copies | `limits/replays_on_slow_link_get_copies` |
 | A feed stays at a slow store | `feed_leaves_a_slow_store_soon_after_its_own_link_was_slow`, in `torpor-routing`, for a lag above 2 s only |
 | Paused replays delay others | `limits/paused_replays_of_many_regions_delay_a_replay` |

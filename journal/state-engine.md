@@ -1,5 +1,7 @@
 # The state engine: a write buffer, a row cache and packed indexes in front of RocksDB
 
+[engine-costs.md](engine-costs.md) has since replaced the buffer, the row cache and the flush.
+
 ## Problem
 
 Under the Remora mix each store of three takes 150,000 transactions and 133,000 reads a second. The

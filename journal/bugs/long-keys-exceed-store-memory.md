@@ -48,11 +48,15 @@ One rule: an index counts toward the size that ends its table, uncompressed.
 | Table | What ends it |
 | --- | --- |
 | A compaction's output | `target_file_size_is_upper_bound`. The engine writes `LOG` itself, and drops the warning for each file |
-| The output of a compaction within level 0 | `max_compaction_bytes`, now at most four buffers. Indexes are no longer compressed, so the input's size includes them |
+| The output of a compaction within level 0 | `max_compaction_bytes`, now at most two buffers. Indexes are no longer compressed, so the input's size includes them |
 | A flush | The buffer's size includes `estimate_table_index_bytes` of each entry |
 | A replica's snapshot | `reserve_memory` adds the same estimate, and a table above the limit goes through the buffer |
 
-No index is pinned any more, and a pack is at least four times as long as its key.
+No index is pinned any more, a pack is at least four times as long as its key, and a file has at most half the size of a buffer.
+
+**A second cause.** The test then passed with 202 MiB, but a run of 8,000 transactions still passed 244. Halving the files changed
+nothing. The memory rose by a quarter of the replaced versions' size, because each garbage sample keeps its key. A sample now
+stands for at least 128 times the length of its key.
 
 The price is disk space for such keys: about 10 KB for each version of 4,096 zero bytes, until it is collected.
 

@@ -49,7 +49,7 @@ struct Arguments {
     #[arg(long, default_value_t = 6400)]
     memory_mib: usize,
     /// The keys and values written between two calls of `flush`, about those of one checkpoint.
-    #[arg(long, default_value_t = 200)]
+    #[arg(long, default_value_t = 350)]
     flush_mib: usize,
 }
 

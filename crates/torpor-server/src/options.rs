@@ -98,7 +98,9 @@ impl StoreOptions {
     }
 
     pub fn get_checkpoint_bytes(&self, log_volume_bytes: u64) -> usize {
-        let max_bytes = (log_volume_bytes as usize / 32).clamp(MIB, 256 * MIB);
+        // A restart replays about 110 MiB a second. Only a large write buffer gains from a longer log.
+        let replay_bytes = (self.node.memory_bytes / 16).clamp(256 * MIB, 512 * MIB);
+        let max_bytes = (log_volume_bytes as usize / 32).clamp(MIB, replay_bytes);
         self.checkpoint_bytes.unwrap_or((self.node.memory_bytes / 4).min(max_bytes))
     }
 

@@ -5,6 +5,8 @@
 
 use std::hint::select_unpredictable;
 
+use torpor_proto::cpu_cache;
+
 /// The bytes that follow the shared prefix, padded with zeros. A lower key never has a higher abbreviation.
 type Abbreviation = [u128; 2];
 
@@ -60,6 +62,9 @@ impl Boundaries {
         let mut partition_count = self.abbreviations.len() + 1;
         while partition_count > 1 {
             let step = partition_count / 2;
+            for search in &*searches {
+                cpu_cache::prefetch(&self.abbreviations[search.partition_index + step - 1]);
+            }
             for Search { abbreviation: [high, low], partition_index } in &mut *searches {
                 let [boundary_high, boundary_low] = self.abbreviations[*partition_index + step - 1];
                 let is_above =

@@ -11,6 +11,8 @@ const VERSION_OVERHEAD_BYTES: usize = 44;
 const RETRY_RECORD_OVERHEAD_BYTES: usize = 60;
 /// A leaf's vector is about two thirds full.
 const INDEX_ENTRY_BYTES: usize = size_of::<Entry>() * 3 / 2;
+/// A batch's element in the arena's lists, which are half empty.
+const CHUNK_OVERHEAD_BYTES: usize = 64;
 
 /// The size of one entry.
 pub struct Extent {
@@ -80,6 +82,8 @@ impl EncodedBatch {
     pub fn count_memory_bytes(&self) -> usize {
         let count_index_bytes =
             |it: &Extent| INDEX_ENTRY_BYTES + estimate_table_index_bytes(it.key_length, it.length);
-        self.bytes.capacity() / 8 * 9 + self.extents.iter().map(count_index_bytes).sum::<usize>()
+        CHUNK_OVERHEAD_BYTES
+            + self.bytes.capacity() / 8 * 9
+            + self.extents.iter().map(count_index_bytes).sum::<usize>()
     }
 }

@@ -42,6 +42,8 @@ const SAMPLES_PER_FILE: u64 = 128;
 /// The same for the worth of all files, so that a small store is sampled more densely.
 const SAMPLES_PER_STORE: u64 = 1024;
 const MIN_SAMPLE_BYTES: u64 = 8 << 10;
+/// A sample keeps its key in memory, so it stands for at least this many times that key's length.
+const MIN_BYTES_PER_KEY_BYTE: u64 = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sample {
@@ -73,7 +75,8 @@ impl Sampler {
     /// Returns the bytes for which a selected item stands. Their expected value is `item_bytes`.
     fn select_item(self, key: &[u8], item_bytes: u64) -> Option<u64> {
         let hash = FixedState::with_seed(self.seed).hash_one(key);
-        (hash % self.interval_bytes < item_bytes).then(|| item_bytes.max(self.interval_bytes))
+        let interval_bytes = self.interval_bytes.max(MIN_BYTES_PER_KEY_BYTE * key.len() as u64);
+        (hash % interval_bytes < item_bytes).then(|| item_bytes.max(interval_bytes))
     }
 
     pub fn select_version(
@@ -177,5 +180,19 @@ mod tests {
             let expected_bytes = 100_000 * (sizes[0] + sizes[1]);
             assert!(actual_bytes.abs_diff(expected_bytes) < expected_bytes / 10, "{sizes:?}");
         }
+    }
+
+    #[test]
+    fn samples_of_long_keys_are_few_and_add_up_to_their_size() {
+        const ITEM_COUNT: u64 = 100_000;
+        let (sampler, mut key) = (Sampler { interval_bytes: 8192, seed: 0 }, [0; 8192]);
+        let select = |index: u64| {
+            key[..8].copy_from_slice(&index.to_be_bytes());
+            sampler.select_item(&key, 8192)
+        };
+        let sizes = Vec::from_iter((0..ITEM_COUNT).filter_map(select));
+        assert!((sizes.len() as u64) < ITEM_COUNT / 100, "{} samples", sizes.len());
+        let actual_count = sizes.iter().sum::<u64>() / 8192;
+        assert!(actual_count.abs_diff(ITEM_COUNT) < ITEM_COUNT / 5, "{actual_count}");
     }
 }

@@ -79,6 +79,26 @@ fn garbage_of_one_file_is_released_without_rewriting_the_others() {
 }
 
 #[test]
+fn range_that_is_still_written_is_compacted_only_once_the_store_has_much_garbage() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = load_rows(directory.path());
+    let initial_sizes = list_table_sizes(directory.path());
+    let overwrite_files = |file_count: u64, second: u64| {
+        let indexes = 4 * ROWS_PER_FILE..(4 + file_count) * ROWS_PER_FILE;
+        write_rows(&engine, indexes.clone(), second, Some(VALUE_BYTES));
+        flush_and_wait(&engine);
+        // These stay in the write buffer, and above the GC safe point.
+        write_rows(&engine, indexes.step_by(20), 200 + second, Some(1));
+    };
+    overwrite_files(1, 50);
+    collect_until(&engine, 55);
+    let replaced_bytes = sum_replaced_bytes(&initial_sizes);
+    assert!(replaced_bytes < FILE_BYTES / 2, "replaced_bytes is {replaced_bytes}");
+    overwrite_files(6, 60);
+    collect_down_to(&engine, directory.path(), FILE_COUNT * FILE_BYTES * 7 / 5);
+}
+
+#[test]
 fn scattered_garbage_is_released_once_the_store_is_idle() {
     let directory = tempfile::tempdir().unwrap();
     let engine = load_rows(directory.path());

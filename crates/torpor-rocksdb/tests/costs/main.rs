@@ -1,5 +1,6 @@
 //! The bytes that the engine reads and writes follow the request or the change, and not the stored data.
 
+mod allocations;
 mod bulk_reads;
 mod exports;
 mod garbage;
