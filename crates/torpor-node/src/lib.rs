@@ -3,6 +3,7 @@
 //! It has no sockets, threads, locks or clock: a driver passes the time in. The types share no state,
 //! so a driver needs no node-wide lock.
 
+mod active_loops;
 mod checkpoint;
 mod destination;
 mod flush_policy;
@@ -12,6 +13,7 @@ mod peer_admission;
 mod queue_set;
 mod worker_queue;
 
+pub use active_loops::{LoopUsage, OverloadDetector, UnderloadDetector};
 pub use checkpoint::{CheckpointPhase, CheckpointProgress};
 pub use destination::{Destination, RequestDestination, route_message, route_request};
 pub use flush_policy::{FlushPolicy, MAX_TICK};

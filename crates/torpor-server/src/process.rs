@@ -204,10 +204,9 @@ impl Process {
         let identity = data_directory.bind_token(identity, &listeners.addresses.peer)?;
         data_directory.complete_recovery(&identity)?;
         let (metrics, load_monitor) = (Arc::<Metrics>::default(), Arc::<LoadMonitor>::default());
-        let event_loops =
-            (0..loop_count).map(|index| EventLoop::start(index, load_monitor.clone()));
-        let event_loops = event_loops.collect::<Result<_, _>>()?;
-        if loop_count > 0 {
+        let event_loops = EventLoop::start_group(loop_count, load_monitor.clone())?;
+        if let Some(event_loop) = event_loops.first() {
+            peer_runtime.spawn(event_loop.follow_usage());
             peer_runtime.spawn(load_monitor.follow_load(metrics.clone(), loop_count));
         }
         let process = Arc::new(Self {

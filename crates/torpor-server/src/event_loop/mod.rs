@@ -2,12 +2,15 @@
 //!
 //! A loop is one thread. It reads its sockets, runs its worker and the coordinators that its clients
 //! have started, and writes each of its sockets once. It never waits for a disk. Checks, elections
-//! and timestamps arrive on the `peer` threads, so no loop delays them.
+//! and timestamps arrive on the `peer` threads, so no loop delays them. At a light load, a few loops
+//! do the work of all ([`hosting`]).
 
+mod hosting;
 mod load_monitor;
 mod runner;
 mod write_gate;
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -15,10 +18,11 @@ use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 use torpor_node::FlushPolicy;
 use torpor_proto::MonotonicTime;
 
+use self::hosting::{HandlerSlot, LoopGroup, UsageCounters};
 pub use self::load_monitor::LoadMonitor;
 use self::runner::Runner;
 use self::write_gate::CURRENT_LOOP;
@@ -71,15 +75,24 @@ struct Signals {
 }
 
 impl Signals {
+    fn report_input(&self) {
+        self.has_input.store(true, Release);
+        self.waker.wake();
+    }
+
     fn has_work(&self) -> bool {
         self.has_input.load(Acquire) || self.has_output.load(Acquire)
     }
 }
 
 pub struct EventLoop {
+    /// That of this loop's own thread, whichever loop is its host.
     pub runtime: Handle,
     signals: Arc<Signals>,
-    new_handler: Mutex<Option<Box<dyn BatchHandler>>>,
+    index: usize,
+    group: Arc<LoopGroup>,
+    slot: HandlerSlot,
+    usage: UsageCounters,
     unflushed_outputs: Mutex<Vec<Arc<dyn Output>>>,
     iteration_start_us: AtomicU64,
     drain_time_us: AtomicU64,
@@ -88,8 +101,34 @@ pub struct EventLoop {
 }
 
 impl EventLoop {
-    /// Starts the thread, which runs until the process ends.
-    pub fn start(index: usize, load_monitor: Arc<LoadMonitor>) -> std::io::Result<Arc<Self>> {
+    /// Starts the threads, which run until the process ends. All loops are active.
+    pub fn start_group(
+        loop_count: usize,
+        load_monitor: Arc<LoadMonitor>,
+    ) -> io::Result<Vec<Arc<Self>>> {
+        let group = Arc::new(LoopGroup::new(loop_count));
+        let loops = (0..loop_count).map(|index| Self::create(index, group.clone()));
+        let (loops, runtimes): (Vec<_>, Vec<_>) = loops.collect::<io::Result<_>>()?;
+        for (event_loop, runtime) in
+            group.loops.get_or_init(|| loops.clone()).iter().cloned().zip(runtimes)
+        {
+            let runner = Runner::new(event_loop.clone(), load_monitor.clone());
+            std::thread::Builder::new().name(format!("worker-{}", event_loop.index)).spawn(
+                move || {
+                    CURRENT_LOOP.with(|cell| _ = cell.set(event_loop));
+                    runtime.block_on(runner.run())
+                },
+            )?;
+        }
+        Ok(loops)
+    }
+
+    /// Makes the number of active loops in this loop's group follow the load.
+    pub fn follow_usage(&self) -> impl Future<Output = ()> + use<> {
+        self.group.clone().follow_usage()
+    }
+
+    fn create(index: usize, group: Arc<LoopGroup>) -> io::Result<(Arc<Self>, Runtime)> {
         let signals = Arc::<Signals>::default();
         let park_signals = signals.clone();
         let runtime = Builder::new_current_thread()
@@ -106,51 +145,37 @@ impl EventLoop {
         let event_loop = Arc::new(Self {
             runtime: runtime.handle().clone(),
             signals,
-            new_handler: Mutex::default(),
+            index,
+            group,
+            slot: HandlerSlot::default(),
+            usage: UsageCounters::default(),
             unflushed_outputs: Mutex::default(),
             iteration_start_us: AtomicU64::new(NOT_RUNNING),
             drain_time_us: AtomicU64::default(),
             tick_us: AtomicU32::new(0),
             packet_cost_ns: AtomicU32::new(0),
         });
-        let runner = Runner::new(event_loop.clone(), load_monitor);
-        let thread = std::thread::Builder::new().name(format!("worker-{index}"));
-        let current_loop = event_loop.clone();
-        thread.spawn(move || {
-            CURRENT_LOOP.with(|cell| _ = cell.set(current_loop));
-            runtime.block_on(runner.run())
-        })?;
-        Ok(event_loop)
+        Ok((event_loop, runtime))
     }
 
     /// Returns a time before which no input has arrived that is still unread.
     pub fn get_drain_time(&self) -> MonotonicTime {
-        MonotonicTime(self.drain_time_us.load(Relaxed))
+        MonotonicTime(self.get_host().drain_time_us.load(Relaxed))
     }
 
-    pub fn set_handler(&self, handler: Box<dyn BatchHandler>) {
-        *self.new_handler.lock() = Some(handler);
-        self.request_iteration();
-    }
-
-    /// Makes a system call only if the loop is idle. It does not end a pause.
-    pub fn request_iteration(&self) {
-        self.signals.has_input.store(true, Release);
-        self.signals.waker.wake();
-    }
-
-    /// Flushes `output` at the end of the current iteration, or else of the next.
+    /// Flushes `output` at the end of the host's current iteration, or else of the next.
     pub fn schedule_flush(&self, output: &Arc<impl Output + 'static>) {
         if !output.get_flush_state().is_scheduled.swap(true, AcqRel) {
-            self.unflushed_outputs.lock().push(output.clone());
-            self.signals.has_output.store(true, Release);
-            self.signals.waker.wake();
+            let host = self.get_host();
+            host.unflushed_outputs.lock().push(output.clone());
+            host.signals.has_output.store(true, Release);
+            host.signals.waker.wake();
         }
     }
 
     /// Returns the time between the latest two iterations, or zero if the loop runs at each input.
     pub fn get_tick(&self) -> Duration {
-        Duration::from_micros(self.tick_us.load(Relaxed).into())
+        Duration::from_micros(self.get_host().tick_us.load(Relaxed).into())
     }
 
     /// Returns whether the current iteration has lasted for `duration`.
@@ -164,11 +189,18 @@ pub fn is_loop_thread() -> bool {
     CURRENT_LOOP.with(|cell| cell.get().is_some())
 }
 
-pub fn collect_gauges(event_loops: &[Arc<EventLoop>]) -> [Gauge; 2] {
+pub fn collect_gauges(event_loops: &[Arc<EventLoop>]) -> [Gauge; 3] {
     let find_max = |get_value: fn(&EventLoop) -> &AtomicU32| {
-        f64::from(event_loops.iter().map(|it| get_value(it).load(Relaxed)).max().unwrap_or(0))
+        f64::from(
+            event_loops.iter().map(|it| get_value(it.get_host()).load(Relaxed)).max().unwrap_or(0),
+        )
     };
     [
+        Gauge(
+            "active_event_loops",
+            "The threads that currently run the workers. Their number follows the load.",
+            event_loops.first().map_or(0, |it| it.group.get_active_count()) as f64,
+        ),
         Gauge(
             "tick_seconds",
             "The longest time for which an event loop currently collects input before it runs.",

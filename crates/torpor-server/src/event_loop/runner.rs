@@ -10,11 +10,11 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use tokio::time::Sleep;
-use torpor_node::{FlushPolicy, MAX_TICK};
+use torpor_node::{FlushPolicy, MAX_TICK, OverloadDetector};
 use torpor_proto::MonotonicTime;
 
 use super::write_gate::IS_FLUSHING;
-use super::{BatchHandler, EventLoop, LoadMonitor, NOT_RUNNING, Output};
+use super::{EventLoop, LoadMonitor, NOT_RUNNING, Output};
 use crate::clock;
 
 /// However many tasks are runnable, input waits about this long for the worker's next batch.
@@ -25,7 +25,7 @@ const TIMER_SLACK_NS: u64 = 5000;
 pub struct Runner {
     event_loop: Arc<EventLoop>,
     load_monitor: Arc<LoadMonitor>,
-    handler: Option<Box<dyn BatchHandler>>,
+    overload_detector: OverloadDetector,
     policy: FlushPolicy,
     /// What the timer is set to.
     timeout: Option<MonotonicTime>,
@@ -37,12 +37,12 @@ pub struct Runner {
 
 impl Runner {
     pub fn new(event_loop: Arc<EventLoop>, load_monitor: Arc<LoadMonitor>) -> Self {
-        let (handler, policy, timeout, outputs) = Default::default();
+        let (overload_detector, policy, timeout, outputs) = Default::default();
         let task_timer = {
             let _runtime = event_loop.runtime.enter();
             Box::pin(tokio::time::sleep(Duration::ZERO))
         };
-        Self { event_loop, load_monitor, handler, policy, timeout, outputs, task_timer }
+        Self { event_loop, load_monitor, overload_detector, policy, timeout, outputs, task_timer }
     }
 
     pub async fn run(mut self) {
@@ -60,6 +60,10 @@ impl Runner {
             }
 
             let (now, load) = (clock::get_time(), self.load_monitor.get_load());
+            event_loop.usage.record_iteration(now - start_time);
+            if self.overload_detector.record_iteration(now - start_time, now) {
+                event_loop.group.activate_all_loops();
+            }
             let next_start = self.policy.finish_iteration(start_time, now, load, has_backlog);
             let tick = match next_start {
                 None if has_backlog => {
@@ -90,7 +94,7 @@ impl Runner {
     }
 
     fn poll_timeout(&self) -> Option<MonotonicTime> {
-        self.handler.as_ref()?.poll_timeout()
+        self.event_loop.poll_hosted_timeout()
     }
 
     async fn wait_for_input(&mut self, mut timer: Pin<&mut Sleep>) {
@@ -132,16 +136,9 @@ impl Runner {
         tokio::task::yield_now().await;
         let mut has_backlog = self.run_tasks().await;
         self.event_loop.signals.has_input.swap(false, AcqRel);
-        if self.handler.is_none() {
-            self.handler = self.event_loop.new_handler.lock().take();
-        }
-        let batch = self.handler.as_mut().map(|handler| handler.run_batch(&mut self.policy));
-        let batch = batch.unwrap_or_default();
+        let batch = self.event_loop.run_hosted_batches(&mut self.policy);
         if batch.has_woken_tasks {
             has_backlog = self.run_tasks().await;
-        }
-        if batch.is_full {
-            self.event_loop.request_iteration();
         }
         has_backlog || batch.is_full
     }
@@ -189,7 +186,7 @@ mod tests {
     use std::sync::mpsc;
 
     use super::*;
-    use crate::event_loop::BatchResult;
+    use crate::event_loop::{BatchHandler, BatchResult};
 
     struct NotifyingHandler(mpsc::Sender<()>);
 
@@ -206,7 +203,7 @@ mod tests {
 
     #[test]
     fn task_that_is_always_runnable_does_not_hold_up_a_batch() {
-        let event_loop = EventLoop::start(0, Arc::default()).unwrap();
+        let event_loop = EventLoop::start_group(1, Arc::default()).unwrap().remove(0);
         let ((sender, batches), is_done) = (mpsc::channel(), Arc::new(AtomicBool::new(false)));
         let (task_loop, is_task_done) = (event_loop.clone(), is_done.clone());
         event_loop.runtime.spawn(async move {

@@ -59,7 +59,7 @@ mod tests {
     async fn gate_opens_after_the_runnable_tasks_of_a_loop_and_at_once_elsewhere() {
         let gate = Arc::<WriteGate>::default();
         assert!(gate.poll_open(&mut Context::from_waker(std::task::Waker::noop())).is_ready());
-        let event_loop = EventLoop::start(0, Arc::default()).unwrap();
+        let event_loop = EventLoop::start_group(1, Arc::default()).unwrap().remove(0);
         let wait_for_gate = async move {
             let other_task = tokio::spawn(async {});
             poll_fn(|context| gate.poll_open(context)).await;

@@ -228,13 +228,19 @@ impl ClientConnection {
         self.find_runtime(*self.runtime_kind.lock())
     }
 
+    /// Returns whether the connection runs in an event loop that is no longer the host of its own.
+    pub(super) fn has_changed_host(&self) -> bool {
+        *self.runtime_kind.lock() == RuntimeKind::EventLoop
+            && self.find_event_loop().is_some_and(|event_loop| !event_loop.is_on_host())
+    }
+
     fn find_runtime(&self, runtime_kind: RuntimeKind) -> &Handle {
         let SharedLimits { client_runtime, feed_runtime, .. } = &*self.limits;
         match runtime_kind {
             RuntimeKind::Client => client_runtime,
             RuntimeKind::Feed => feed_runtime,
             RuntimeKind::EventLoop => {
-                self.find_event_loop().map_or(client_runtime, |it| &it.runtime)
+                self.find_event_loop().map_or(client_runtime, |it| &it.get_host().runtime)
             }
         }
     }

@@ -116,7 +116,12 @@ async fn accept_calls(
                     _ => {}
                 }
                 let runtime = select_runtime(&client, &request, &label);
-                runtime.spawn(serve_call(request, responder, router.clone(), client.clone()));
+                let event_loop = is_client_exchange(&request).then(|| client.find_event_loop());
+                let call = serve_call(request, responder, router.clone(), client.clone()).map(drop);
+                match event_loop.flatten() {
+                    Some(event_loop) => event_loop.clone().spawn_hosted(call.boxed()),
+                    None => drop(runtime.spawn(call)),
+                }
             }
         }
         Ok(())
@@ -128,6 +133,11 @@ async fn accept_calls(
     }
 }
 
+/// Returns whether `request` opens the stream of a Rust client's reads and writes.
+fn is_client_exchange(request: &Request<RecvStream>) -> bool {
+    request.uri().path() == EXCHANGE_PATH && !request.headers().contains_key(FEED_HEADER)
+}
+
 fn select_runtime<'a>(
     client: &'a ClientConnection,
     request: &Request<RecvStream>,
@@ -135,7 +145,7 @@ fn select_runtime<'a>(
 ) -> &'a Handle {
     let runtime_kind = match request.uri().path() {
         ACKNOWLEDGE_PATH => return client.get_runtime(),
-        EXCHANGE_PATH if !request.headers().contains_key(FEED_HEADER) => RuntimeKind::EventLoop,
+        _ if is_client_exchange(request) => RuntimeKind::EventLoop,
         EXCHANGE_PATH | FEED_PATH | WATCH_PATH => RuntimeKind::Feed,
         _ => RuntimeKind::Client,
     };
@@ -166,9 +176,13 @@ async fn serve_call(
 
 fn spawn_connection(mut connection: BoxFuture<'static, ()>, client: Arc<ClientConnection>) {
     client.get_runtime().clone().spawn(async move {
+        let host_change =
+            poll_fn(|_| if client.has_changed_host() { Poll::Ready(()) } else { Poll::Pending });
         tokio::select! {
-            () = &mut connection => {}
+            biased;
+            () = host_change => spawn_connection(connection, client.clone()),
             () = client.runtime_changed.notified() => spawn_connection(connection, client.clone()),
+            () = &mut connection => {}
         }
     });
 }

@@ -17,10 +17,10 @@ use torpor_proto::stamp::CertificationRequest;
 use torpor_proto::{Error, MonotonicTime, NodeId, Timestamp};
 use torpor_store::{ControlInput, WorkerInput};
 
-use super::Store;
 use super::get_list::{GetList, GetSorter};
 use super::host::StoreHost;
 use super::worker::WorkerItem;
+use super::{Store, list_samples};
 use crate::bootstrap::disaster::CoreExport;
 use crate::clock;
 use crate::grpc::ReplyQueue;
@@ -288,7 +288,7 @@ impl Core for StoreCore {
         let engine_counters = self.store.engine.collect_counters().into_iter();
         samples.extend(engine_counters.map(|(name, help, value)| Sample::new(name, help, value)));
         for worker in &self.store.workers {
-            samples.extend_from_slice(&worker.samples.lock());
+            samples.extend(list_samples(&worker.counters.lock()));
         }
         samples
     }

@@ -191,10 +191,7 @@ impl Store {
     }
 
     fn sum_counter(&self, counter: Counter) -> u64 {
-        self.workers
-            .iter()
-            .filter_map(|it| Some(it.samples.lock().get(counter as usize)?.value))
-            .sum()
+        self.workers.iter().map(|it| it.counters.lock().get(counter)).sum()
     }
 }
 

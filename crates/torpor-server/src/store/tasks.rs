@@ -171,7 +171,9 @@ impl Store {
                 outbox
                     .add_reply(self.finish_request(worker_index, token, start_time, &reply), reply);
             }
-            TaskOutput::Send { to, message } => add_message(outbox, worker_index, to, message),
+            TaskOutput::Send { to, message } => {
+                add_message(outbox, self.node.transport.get_worker_lane(worker_index), to, message)
+            }
             TaskOutput::ToWorker(result) => {
                 self.workers[worker_index].push_input(WorkerInput::TaskFinished(result));
             }

@@ -13,21 +13,21 @@ use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Reply};
 use torpor_proto::version::Version;
 use torpor_proto::{MonotonicTime, NodeId, RegionId, codec, cpu_cache};
 use torpor_store::{
-    ControlInput, EncodedReplies, PrefetchDepth, ReceivedGet, Token, Worker, WorkerAction,
-    WorkerInput,
+    ControlInput, Counters, EncodedReplies, PrefetchDepth, ReceivedGet, Token, Worker,
+    WorkerAction, WorkerInput,
 };
 
+use super::Store;
 use super::get_list::{GetEntries, GetList};
 use super::pending_replies::{PendingReplies, PendingReply};
 use super::saturation::SaturationMonitor;
 use super::slow_requests::RequestTrace;
 use super::traffic::{TrafficSampler, TrafficSamples};
 use super::worker_inbox::WorkerInbox;
-use super::{Store, list_samples};
 use crate::clock;
 use crate::event_loop::{BatchHandler, BatchResult, EventLoop};
 use crate::latency::{LatencyBatch, RequestKind};
-use crate::metrics::{Metric, Sample};
+use crate::metrics::Metric;
 use crate::outbox::{Outbox, ReplyTarget};
 
 pub enum WorkerItem {
@@ -109,7 +109,7 @@ pub struct WorkerHandle {
     /// Shared with the worker's tasks, which reply without a detour through the worker.
     targets: Mutex<PendingReplies>,
     /// Published after each batch, so that a stuck worker does not block `/metrics`.
-    pub samples: Mutex<Vec<Sample>>,
+    pub counters: Mutex<Counters>,
     pub traffic: TrafficSamples,
 }
 
@@ -119,7 +119,7 @@ impl WorkerHandle {
         Self {
             inbox: WorkerInbox::new(event_loop),
             targets,
-            samples: Mutex::default(),
+            counters: Mutex::default(),
             traffic: TrafficSamples::default(),
         }
     }
@@ -198,9 +198,7 @@ impl BatchHandler for WorkerDriver {
         store.process.credit.record_worker_waits(WorkerWaits { inbox, windows }, end_time);
         store.node.metrics.add(Metric::WorkerBatches, 1);
         store.node.metrics.add(Metric::WorkerInputs, item_count as u64);
-        let mut samples = handle.samples.lock();
-        samples.clear();
-        samples.extend(list_samples(self.worker.get_counters()));
+        handle.counters.lock().clone_from(self.worker.get_counters());
         BatchResult { is_full: remainder.has_items, has_woken_tasks }
     }
 
@@ -302,17 +300,18 @@ impl WorkerDriver {
     /// Returns whether the gateway has got a reply.
     fn perform_actions(&mut self, now: MonotonicTime, policy: &mut FlushPolicy) -> bool {
         let (store, mut tasks, mut has_gateway_reply) = (&self.store, Vec::new(), false);
+        let lane = store.node.transport.get_worker_lane(self.index);
         let targets = &store.workers[self.index].targets;
         for action in self.worker.drain_actions() {
             let mut replier =
                 Replier { store, outbox: &mut self.outbox, latencies: &self.latencies, now };
             match action {
                 WorkerAction::Send { to, message } => {
-                    add_message(&mut self.outbox, self.index, to, message)
+                    add_message(&mut self.outbox, lane, to, message)
                 }
                 WorkerAction::SendBatch { to, batch } => {
                     let is_v7_active = store.config.version.is_active(Version::V7);
-                    self.outbox.add_batch(to, Lane::Worker(self.index as u8), batch, is_v7_active)
+                    self.outbox.add_batch(to, lane, batch, is_v7_active)
                 }
                 WorkerAction::Reply { token, reply } => {
                     let pending = targets.lock().take_reply(token);
@@ -404,9 +403,9 @@ impl Replier<'_> {
     }
 }
 
-pub fn add_message(outbox: &mut Outbox, worker_index: usize, to: NodeId, message: RegionMessage) {
+pub fn add_message(outbox: &mut Outbox, worker_lane: Lane, to: NodeId, message: RegionMessage) {
     let lane = match message.get_lane() {
-        Lane::Interactive => Lane::Worker(worker_index as u8),
+        Lane::Interactive => worker_lane,
         lane => lane,
     };
     outbox.add_message(to, lane, &NodeMessage::Region(message));

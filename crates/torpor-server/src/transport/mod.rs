@@ -180,10 +180,15 @@ impl Transport {
         if self.has_link(peer, Lane::Worker(0)) { Lane::Worker(0) } else { Lane::Interactive }
     }
 
+    /// Returns the lane of a worker's messages. The workers of one host share its connections.
+    pub fn get_worker_lane(&self, worker_index: usize) -> Lane {
+        Lane::Worker(self.event_loops[worker_index].get_host_index() as u8)
+    }
+
     /// Returns the lane of a call for a region of that worker. The workers share one connection to a
     /// store that is not a neighbor.
     pub fn choose_worker_lane(&self, store: NodeId, worker_index: usize) -> Lane {
-        let lane = Lane::Worker(worker_index as u8);
+        let lane = self.get_worker_lane(worker_index);
         if self.has_link(store, lane) { lane } else { Lane::Worker(0) }
     }
 

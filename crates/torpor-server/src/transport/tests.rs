@@ -64,7 +64,9 @@ impl TestNode {
             Arc::default(),
             Handle::current(),
             // Each test then covers links with and without an event loop.
-            Vec::from_iter((node == 2).then(|| EventLoop::start(0, Arc::default()).unwrap())),
+            Vec::from_iter(
+                (node == 2).then(|| EventLoop::start_group(1, Arc::default()).unwrap().remove(0)),
+            ),
         );
         let (sender, received) = mpsc::unbounded_channel();
         transport.start(listener, Arc::new(Recorder(sender)), silence_timeout).unwrap();
