@@ -1,5 +1,8 @@
 //! Lets a few *active* loops do the work of all. The *host* of loop `index` is the loop at `index` modulo their
 //! number. It runs that loop's worker and client connections, and writes its sockets.
+//!
+//! A worker with a long job, such as a round, is *detached*: its own loop runs it until the job ends. So the
+//! jobs of all workers run in parallel, and delay no request for another worker.
 
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -87,18 +90,24 @@ impl UsageCounters {
     }
 }
 
-/// The handler of one loop, which that loop's host runs.
+/// The handler of one loop, which that loop's host runs unless it is detached.
 pub(super) struct HandlerSlot {
-    /// It is contended only while the host changes.
+    /// It is contended only while it moves to another thread.
     handler: Mutex<Option<Box<dyn BatchHandler>>>,
     has_input: AtomicBool,
+    is_detached: AtomicBool,
     /// As of the latest batch.
     timeout_us: AtomicU64,
 }
 
 impl Default for HandlerSlot {
     fn default() -> Self {
-        Self { handler: Mutex::default(), has_input: false.into(), timeout_us: NO_TIMEOUT.into() }
+        Self {
+            handler: Mutex::default(),
+            has_input: false.into(),
+            is_detached: false.into(),
+            timeout_us: NO_TIMEOUT.into(),
+        }
     }
 }
 
@@ -111,10 +120,14 @@ impl EventLoop {
         self.index % self.group.get_active_count()
     }
 
-    /// Lists the loops whose host is this one.
+    /// Returns the index of the loop that runs this loop's handler.
+    fn get_runner_index(&self) -> usize {
+        if self.slot.is_detached.load(SeqCst) { self.index } else { self.get_host_index() }
+    }
+
+    /// Lists the loops whose handlers this one runs.
     fn list_hosted_loops(&self) -> impl Iterator<Item = &Arc<Self>> {
-        let (loops, count) = (self.group.get_loops(), self.group.get_active_count());
-        loops.iter().skip(if self.index < count { self.index } else { loops.len() }).step_by(count)
+        self.group.get_loops().iter().filter(|it| it.get_runner_index() == self.index)
     }
 
     pub fn set_handler(&self, handler: Box<dyn BatchHandler>) {
@@ -122,11 +135,17 @@ impl EventLoop {
         self.request_iteration();
     }
 
-    /// Has the host run a batch of this loop's handler. It makes a system call only if the host is idle, and does
-    /// not end a pause.
+    /// Precedes the input that starts a long job of this loop's handler. The handler stays detached for as long
+    /// as each batch leaves its timeout due.
+    pub fn detach_handler(&self) {
+        self.slot.is_detached.store(true, SeqCst);
+    }
+
+    /// Requests a batch of this loop's handler. It makes a system call only if the thread that runs the handler is
+    /// idle, and does not end a pause.
     pub fn request_iteration(&self) {
         self.slot.has_input.store(true, SeqCst);
-        self.get_host().signals.report_input();
+        self.group.get_loops()[self.get_runner_index()].signals.report_input();
     }
 
     /// Runs `task` on the host, and moves it at its first poll after the host has changed.
@@ -157,15 +176,18 @@ impl EventLoop {
     pub(super) fn run_hosted_batches(&self, policy: &mut FlushPolicy) -> BatchResult {
         let (now, mut total) = (clock::get_time(), BatchResult::default());
         for hosted in self.list_hosted_loops() {
-            let HandlerSlot { handler, has_input, timeout_us } = &hosted.slot;
+            let HandlerSlot { handler, has_input, is_detached, timeout_us } = &hosted.slot;
             if !has_input.swap(false, SeqCst) && now.0 < timeout_us.load(Relaxed) {
                 continue;
             }
             let Some(handler) = &mut *handler.lock() else { continue };
             let BatchResult { is_full, has_woken_tasks } = handler.run_batch(policy);
-            timeout_us.store(handler.poll_timeout().map_or(NO_TIMEOUT, |time| time.0), Relaxed);
-            // A new host may have read the previous timeout.
-            if is_full || hosted.get_host_index() != self.index {
+            let timeout = handler.poll_timeout();
+            timeout_us.store(timeout.map_or(NO_TIMEOUT, |time| time.0), Relaxed);
+            let has_long_job = timeout.is_some_and(|timeout| timeout <= clock::get_time());
+            let was_detached = is_detached.swap(has_long_job, SeqCst);
+            // Another thread may have been woken for the next input, or have read the previous timeout.
+            if is_full || was_detached != has_long_job || hosted.get_runner_index() != self.index {
                 hosted.request_iteration();
             }
             total.is_full |= is_full;
@@ -236,6 +258,33 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn detached_handler_runs_in_its_own_loop_until_its_timeout_is_not_due() {
+        struct SlicedHandler(mpsc::Sender<String>, usize);
+
+        impl BatchHandler for SlicedHandler {
+            fn run_batch(&mut self, _: &mut FlushPolicy) -> BatchResult {
+                self.1 += 1;
+                _ = self.0.send(get_thread_name());
+                BatchResult::default()
+            }
+
+            fn poll_timeout(&self) -> Option<MonotonicTime> {
+                (self.1 < 3).then_some(MonotonicTime(0))
+            }
+        }
+
+        let loops = EventLoop::start_group(2, Arc::default()).unwrap();
+        let (sender, batches) = mpsc::channel();
+        loops[0].group.active_count.store(1, SeqCst);
+        loops[1].detach_handler();
+        loops[1].set_handler(Box::new(SlicedHandler(sender, 0)));
+        let names = [(); 4].map(|()| batches.recv_timeout(TEST_TIMEOUT).unwrap());
+        assert_eq!(names[..3], ["worker-1"; 3]);
+        // A preempted loop counts as overloaded, and activates all loops.
+        assert!(names[3] == "worker-0" || loops[0].group.get_active_count() == 2, "{names:?}");
     }
 
     #[tokio::test(flavor = "multi_thread")]

@@ -118,6 +118,9 @@ impl Store {
                     state.outbox.add_message(to, message.get_lane(), &message);
                 }
                 ControlAction::ToWorker { worker_index, message } => {
+                    if message.is_round() {
+                        self.workers[worker_index].inbox.detach_consumer();
+                    }
                     let item = WorkerItem::Input(WorkerInput::FromControl(message));
                     self.workers[worker_index].inbox.append_items([(item, 0)]);
                     worker_mask |= 1 << worker_index;

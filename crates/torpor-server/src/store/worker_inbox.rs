@@ -45,6 +45,11 @@ impl WorkerInbox {
         items.into_iter().for_each(|(item, bytes)| queues.push_item(now, item, bytes));
     }
 
+    /// Precedes the item that starts a round, which must not delay the other workers of a shared loop.
+    pub fn detach_consumer(&self) {
+        self.event_loop.detach_handler();
+    }
+
     pub fn wake_consumer(&self) {
         self.event_loop.request_iteration();
     }
