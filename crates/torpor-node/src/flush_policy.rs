@@ -21,8 +21,6 @@ const MERGE_WINDOW: Duration = MAX_TICK.saturating_mul(2);
 const BURST_ALLOWANCE: Duration = Duration::from_millis(1);
 /// A shorter sleep would take much longer than asked. It is added to the next pause.
 const MIN_PAUSE: Duration = Duration::from_micros(50);
-const MAX_POLL_DURATION: Duration = Duration::from_micros(200);
-const MIN_SPARE_CORE_COUNT: f32 = 4.0;
 /// Work outside the process has a queue of its own, so each packet there also delays all the others.
 const EXTERNAL_COST_WEIGHT: u32 = 3;
 /// A longer write was preempted, or its time went into its bytes.
@@ -64,16 +62,6 @@ impl FlushPolicy {
         self.tick
     }
 
-    /// Returns how long an idle loop polls its sockets before it blocks. A wake-up on a virtual machine
-    /// costs both threads tens of microseconds, and a read has five. Polling at most doubles a loop's CPU
-    /// time, and uses only cores that nothing else needs.
-    pub fn get_poll_duration(iteration_duration: Duration, load: MachineLoad) -> Duration {
-        match load.spare_core_count >= MIN_SPARE_CORE_COUNT {
-            true => iteration_duration.min(MAX_POLL_DURATION),
-            false => Duration::ZERO,
-        }
-    }
-
     /// Returns when the next iteration may start, or `None` if it may start now. No input ends the pause.
     /// `has_backlog` means that the iteration has reached a limit, and left work undone.
     pub fn finish_iteration(
@@ -103,16 +91,10 @@ impl FlushPolicy {
 mod tests {
     use super::*;
 
-    const LOOPBACK: MachineLoad = MachineLoad {
-        utilization: 0.0,
-        external_packet_cost: Duration::ZERO,
-        spare_core_count: 32.0,
-    };
-    const SMALL_MACHINE: MachineLoad = MachineLoad {
-        utilization: 0.5,
-        external_packet_cost: Duration::from_micros(180),
-        spare_core_count: 1.0,
-    };
+    const LOOPBACK: MachineLoad =
+        MachineLoad { utilization: 0.0, external_packet_cost: Duration::ZERO };
+    const SMALL_MACHINE: MachineLoad =
+        MachineLoad { utilization: 0.5, external_packet_cost: Duration::from_micros(180) };
 
     /// Returns the settled tick, in units of 10 µs, of a loop that gets its next input `idle_us` after
     /// each iteration. An iteration takes 100 µs, and writes to `link_count` links in 10 µs each.
@@ -155,15 +137,6 @@ mod tests {
         );
         assert_eq!(settle_tick(SMALL_MACHINE, 2, 0, false), Some(330));
         assert_eq!(settle_tick(SMALL_MACHINE, 14, 0, false), Some(400));
-    }
-
-    #[test]
-    fn loop_polls_no_longer_than_it_has_worked_and_only_on_spare_cores() {
-        let get_poll_us = |duration_us, load| {
-            FlushPolicy::get_poll_duration(Duration::from_micros(duration_us), load).as_micros()
-        };
-        assert_eq!([30, 5000].map(|duration_us| get_poll_us(duration_us, LOOPBACK)), [30, 200]);
-        assert_eq!(get_poll_us(5000, SMALL_MACHINE), 0);
     }
 
     #[test]

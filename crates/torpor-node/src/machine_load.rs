@@ -10,8 +10,6 @@ const MAX_EXTERNAL_PACKET_COST: Duration = Duration::from_micros(250);
 /// What has happened on the cores that a process may use, during one period.
 pub struct CpuUsage {
     pub core_count: usize,
-    /// The cores that the process may keep busy. A container's quota can make them fewer.
-    pub core_quota: usize,
     pub busy_time: Duration,
     pub idle_time: Duration,
     pub process_time: Duration,
@@ -24,8 +22,6 @@ pub struct MachineLoad {
     pub utilization: f32,
     /// What interrupts, tunnels and proxies spend on one packet and its answer, outside the process.
     pub external_packet_cost: Duration,
-    /// The idle cores that the process could use.
-    pub spare_core_count: f32,
 }
 
 impl MachineLoad {
@@ -38,12 +34,8 @@ impl MachineLoad {
             .unwrap_or_default();
         // That work runs on any core, so it weighs less where a loop has more than the usual two.
         let weight = (2.0 * loop_count as f32 / usage.core_count as f32).min(1.0);
-        let count_cores =
-            |time: Duration| usage.core_count as f32 * time.div_duration_f32(total_time);
         Self {
             utilization: usage.busy_time.div_duration_f32(total_time),
-            spare_core_count: count_cores(usage.idle_time)
-                .min(usage.core_quota as f32 - count_cores(usage.process_time)),
             external_packet_cost: external_cost.min(MAX_EXTERNAL_PACKET_COST).mul_f32(weight),
         }
     }
@@ -63,7 +55,6 @@ mod tests {
         let process_time = Duration::from_millis(400);
         let usage = CpuUsage {
             core_count,
-            core_quota: 2,
             busy_time,
             idle_time: busy_time,
             process_time,
@@ -71,10 +62,6 @@ mod tests {
         };
         let load = MachineLoad::from_usage(&usage, 1);
         assert_eq!(load.utilization, 0.5);
-        assert_eq!(
-            (load.spare_core_count * 10.0).round(),
-            if core_count == 2 { 10.0 } else { 16.0 }
-        );
         (load.external_packet_cost.as_nanos() + 500) / 1000
     }
 

@@ -18,7 +18,6 @@ const MIN_BATCHES_PER_LOOP: u64 = 25;
 pub struct LoadMonitor {
     utilization_bits: AtomicU32,
     external_packet_cost_ns: AtomicU32,
-    spare_core_count_bits: AtomicU32,
 }
 
 impl LoadMonitor {
@@ -27,26 +26,23 @@ impl LoadMonitor {
         MachineLoad {
             utilization: f32::from_bits(self.utilization_bits.load(Relaxed)),
             external_packet_cost: Duration::from_nanos(cost_ns.into()),
-            spare_core_count: f32::from_bits(self.spare_core_count_bits.load(Relaxed)),
         }
     }
 
     /// The load stays zero if the kernel does not tell.
     pub async fn follow_load(self: Arc<Self>, metrics: Arc<Metrics>, loop_count: usize) {
-        let core_quota = std::thread::available_parallelism().map_or(1, usize::from);
         let mut previous_totals = None;
         loop {
             let start_count = metrics.get_value(Metric::WorkerBatches);
             tokio::time::sleep(MachineLoad::MEASUREMENT_PERIOD).await;
             let batch_count = metrics.get_value(Metric::WorkerBatches) - start_count;
             let is_busy = batch_count >= MIN_BATCHES_PER_LOOP * loop_count as u64;
-            let totals = is_busy.then(|| read_totals(core_quota)).and_then(Result::ok);
+            let totals = is_busy.then(read_totals).and_then(Result::ok);
             let usage = totals.as_ref().zip(previous_totals).map(subtract_totals);
             let load = usage.map(|it| MachineLoad::from_usage(&it, loop_count)).unwrap_or_default();
             self.utilization_bits.store(load.utilization.to_bits(), Relaxed);
             self.external_packet_cost_ns
                 .store(load.external_packet_cost.as_nanos() as u32, Relaxed);
-            self.spare_core_count_bits.store(load.spare_core_count.to_bits(), Relaxed);
             previous_totals = totals;
         }
     }
@@ -55,7 +51,6 @@ impl LoadMonitor {
 fn subtract_totals((end, start): (&CpuUsage, CpuUsage)) -> CpuUsage {
     CpuUsage {
         core_count: end.core_count,
-        core_quota: end.core_quota,
         busy_time: end.busy_time.saturating_sub(start.busy_time),
         idle_time: end.idle_time.saturating_sub(start.idle_time),
         process_time: end.process_time.saturating_sub(start.process_time),
@@ -64,7 +59,7 @@ fn subtract_totals((end, start): (&CpuUsage, CpuUsage)) -> CpuUsage {
 }
 
 /// Work at a lower priority counts as idle time, since it yields to the loops.
-fn read_totals(core_quota: usize) -> anyhow::Result<CpuUsage> {
+fn read_totals() -> anyhow::Result<CpuUsage> {
     let allowed_cores = rustix::thread::sched_getaffinity(None)?;
     let (mut busy_ticks, mut idle_ticks) = (0, 0);
     for (index, time) in KernelStats::current()?.cpu_time.iter().enumerate() {
@@ -78,7 +73,6 @@ fn read_totals(core_quota: usize) -> anyhow::Result<CpuUsage> {
         |ticks: u64| Duration::from_millis(ticks * 1000 / procfs::ticks_per_second());
     Ok(CpuUsage {
         core_count: allowed_cores.count() as usize,
-        core_quota,
         busy_time: convert_ticks(busy_ticks),
         idle_time: convert_ticks(idle_ticks),
         process_time: clock_gettime(ClockId::ProcessCPUTime).try_into()?,

@@ -75,21 +75,10 @@ impl Runner {
             event_loop.tick_us.store(tick.as_micros() as u32, Relaxed);
             let packet_cost = self.policy.get_packet_cost(load);
             event_loop.packet_cost_ns.store(packet_cost.as_nanos() as u32, Relaxed);
-            match next_start {
-                // The runtime does not poll meanwhile, so arriving packets wake nothing.
-                Some(next_start) => std::thread::sleep(next_start - now),
-                None => {
-                    self.poll_sockets(now + FlushPolicy::get_poll_duration(now - start_time, load))
-                        .await
-                }
+            // The runtime does not poll meanwhile, so arriving packets wake nothing.
+            if let Some(next_start) = next_start {
+                std::thread::sleep(next_start - now);
             }
-        }
-    }
-
-    async fn poll_sockets(&self, end_time: MonotonicTime) {
-        let end_time = self.poll_timeout().map_or(end_time, |timeout| timeout.min(end_time));
-        while !self.event_loop.signals.has_work() && clock::get_time() < end_time {
-            tokio::task::yield_now().await;
         }
     }
 

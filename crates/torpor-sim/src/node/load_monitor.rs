@@ -25,7 +25,6 @@ impl LoadMonitor {
             let capacity = MachineLoad::MEASUREMENT_PERIOD * self.core_count as u32;
             let busy_time = self.cpu_time.min(capacity);
             let usage = CpuUsage {
-                core_quota: self.core_count,
                 core_count: self.core_count,
                 busy_time,
                 idle_time: capacity - busy_time,
