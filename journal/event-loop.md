@@ -65,7 +65,7 @@ So a loop now polls for as long as its last iteration took, at most 200 µs, whi
 | The present rule | 13% | 2.9 | 33% | 153 |
 | Always 1 ms | 11% | 2.8 | 49% | 165 |
 
-[A later pair of undisturbed runs](performance-of-0.3.0.md#polling-and-workers) showed no gain from polling.
+[A later pair of undisturbed runs](performance-of-0.3.0.md#polling-and-workers) showed no gain from polling, and it [was removed](active-loops.md#measurements).
 
 At saturation no stage is single-threaded. With the load generator at 37 µs the machine was full. With one at 28 µs, five loops per
 store ran 11 ms batches while 16% of the machine was idle, and seven served 309,000 instead of 287,000. `cluster up` now starts seven.
