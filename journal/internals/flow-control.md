@@ -1,8 +1,23 @@
 # Flow control
 
-A store that is offered more than it can serve keeps serving at its capacity, refuses the rest with `overloaded`, and
+A store that is offered more than it can serve keeps serving at its capacity, makes the rest wait in its clients, and
 keeps the feed fresh. No setting controls this. The rules are in [`torpor-flow`](../../crates/torpor-flow), which has no
 I/O, so the simulator runs them too.
+
+## Credit
+
+A store [states](../../crates/torpor-flow/src/credit/issuer.rs) its queue delay and a credit in every reply to a Rust client, whose
+[connection](../../crates/torpor-flow/src/credit/call_queue/mod.rs) holds back the rest. [Credit](../credit.md) has the reasons.
+
+| Situation | What happens |
+| --- | --- |
+| Always | A connection has at most the cost of 16,384 gets (40 MB) unanswered, for each of reads, writes, transactions that read, and bulk work |
+| Messages wait over 10 ms in the store's sockets | The next message leaves when the previous one has had a reply. Waiting gets of one key merge |
+| They wait 200 to 800 ms, or requests wait 200 ms at the workers | The credit falls until that delay is met |
+| They wait over 5 ms, and clients of both priorities are active | The credit of those of low priority falls |
+| The store reports over 40 ms | The client waits longer before it takes the store for silent, and uses no proxy for it |
+| A store refuses a request | The router [infers a credit](../../crates/torpor-flow/src/throttle.rs) for that client, class and store. This also covers gateways and coordinators |
+| A request waits | It gets `overloaded` shortly before its deadline, or after 1 s in a [lasting overload](../../crates/torpor-flow/src/backlog.rs) |
 
 ## Admission
 
@@ -24,7 +39,7 @@ a window follows the slowest step on the path of the fastest majority.
 
 - A worker whose batches of over 20 ms take half of a round [shrinks its windows](../../crates/torpor-flow/src/window_scale.rs), down to a
   sixteenth. The time for refusals does not count. While it also has 1,024 elections to hold, they shrink to a sixty-fourth at once.
-- Waiting clients share a window evenly, by cost. A client whose queue would take half the limit to drain gets its
+- Waiting clients share a window evenly, by cost, and one of low priority gets an eighth of a share. A client whose queue would take half the limit to drain gets its
   next requests refused at once. A short scan waits only 500 ms.
 - Requests of 100 KB, and those of a Rust client with 512 unanswered, reach the windows through a separate queue.
 - A request that waits for a key or a leader leaves its window. Resolutions and releases need no admission. A lock that its abort has overtaken is refused.
@@ -62,12 +77,8 @@ in up to a quarter of that budget.
 | --- | --- |
 | A region is changing its leader | The store [keeps the request](../../crates/torpor-store/src/worker/leader_wait.rs) for up to 1 s |
 | A reply is late | The client pings the store, and sends the request again only after silence, or after 5 s |
-| A store refuses | The client retries within its [budget](../../crates/torpor-flow/src/shedding.rs): 20 a second and one for ten successes, in bursts of 64. Each 500 KB counts as another retry. Otherwise, or once refused tries have taken 900 ms, the caller gets `overloaded` |
 | A read times out at [saturated](elections.md#saturated-stores) stores, and its worker has refused a request within 1 s | It gets `overloaded` instead of `unavailable`. Before that, a leader repeats its request to the followers at doubling intervals |
-| A try fails within 2 s of a refusal by one of the region's stores | It counts as refused. A write whose outcome is unknown continues, with a backoff of up to 1 s. Each such repetition fails four new writes to that store |
-| A store has just refused | For 100 ms the client itself refuses four more tries of that class for each refusal. For 2 s, its bulk requests in flight grow by only 16 MB a second |
-| A Rust client has 32 MiB unsent for a store | It refuses further requests itself |
-| Every replica is unavailable, and the budget is spent | A write backs off for up to 128 ms, and a read for up to 1 s |
+| Every replica is unavailable, and the [budget](../../crates/torpor-flow/src/retry_budget.rs) of 20 retries a second and one for ten successes is spent | A write backs off for up to 128 ms, and a read for up to 1 s |
 
 ## Plain gRPC
 
@@ -82,13 +93,14 @@ Each connection counts as one client. These rules are in [the server](../../crat
 
 ## Memory
 
-Plain gRPC calls and the Rust clients' unsent replies share [one budget](../../crates/torpor-flow/src/memory.rs): an eighth of
+Plain gRPC calls and the Rust clients' unsent replies share [one budget](../../crates/torpor-flow/src/memory/mod.rs): an eighth of
 `--memory`, and at least 80 MiB. A connection has separate shares for its unary calls, its acknowledgements and its `Batch`
 operations. Each may hold as much as is still free, and always 128 KiB. Beyond that, a request or a read's
 response gets `overloaded`, and a `Batch` stream waits. For one stream, the others of its connection count only half. A request counts at its decoded size, and a response with every
 repetition of a row.
 
-Streams have the further limits below. In a small store they add up to more than `--memory`, which is a [known issue](../../docs/known-issues.md).
+Streams have the further limits below. All of them are leaves of [one hierarchy](../../crates/torpor-server/src/memory.rs), whose total is what the
+caches leave of `--memory`, and at least 156 MiB.
 
 | Memory | Limit | Beyond it |
 | --- | --- | --- |

@@ -12,6 +12,7 @@ pub mod named_feed;
 pub mod pause;
 pub mod read;
 pub mod request_codec;
+pub mod service_class;
 mod verify;
 pub mod write;
 

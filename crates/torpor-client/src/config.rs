@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use torpor_proto::ClusterId;
+use torpor_api::service_class::ServiceHeaders;
+use torpor_proto::service_class::Priority;
+use torpor_proto::{ClusterId, Error};
 use torpor_tls::Credentials;
 
 #[derive(Clone, Debug)]
@@ -17,6 +19,10 @@ pub struct ClientConfig {
     pub credentials: Option<Credentials>,
     /// The zone that this client runs in. Reads and feeds prefer its replicas.
     pub zone: Option<String>,
+    /// With `Low`, the client takes only the capacity that others leave. It cannot exceed `Normal`.
+    pub priority: Option<Priority>,
+    /// The name of the client's group.
+    pub group: Option<String>,
     /// The limit of each call, all retries included.
     pub timeout: Duration,
     /// Connecting fails after this time, before `timeout`, if every endpoint refuses the
@@ -25,12 +31,18 @@ pub struct ClientConfig {
 }
 
 impl ClientConfig {
+    pub(crate) fn build_service_headers(&self) -> Result<ServiceHeaders, Error> {
+        ServiceHeaders::new(self.group.clone(), self.priority)
+    }
+
     pub fn new(endpoints: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self {
             endpoints: endpoints.into_iter().map(Into::into).collect(),
             cluster_id: None,
             credentials: None,
             zone: None,
+            priority: None,
+            group: None,
             timeout: Duration::from_secs(10),
             refusal_timeout: Duration::from_secs(2),
         }

@@ -56,6 +56,7 @@ pub use torpor_proto::operator::{
 };
 pub use torpor_proto::placement::{ClusterStatus, NodeRole, Topology};
 pub use torpor_proto::read::Row;
+pub use torpor_proto::service_class::Priority;
 pub use torpor_proto::timeline::{HistoryPosition, TimelineId};
 pub use torpor_proto::traffic::{Grouping, Subject, TrafficEntry};
 pub use torpor_proto::txn::{CommittedWrite, Condition, Expected, Mutation, Outcome, ReadSet, Txn};

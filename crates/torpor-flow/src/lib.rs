@@ -26,6 +26,6 @@ pub use rate_limit::AdaptiveRateLimit;
 pub use response_cost::ResponseCostEstimator;
 pub use retry_budget::{RetryBudget, RetryBudgets};
 pub use throttle::Throttle;
-pub use window::{Admission, Permit, Window};
+pub use window::{Admission, Demand, Permit, Window};
 pub use window_scale::WindowScale;
 pub use write_interner::{WriteInterner, is_large_write};

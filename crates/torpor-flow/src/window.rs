@@ -12,8 +12,21 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use torpor_proto::MonotonicTime;
 use torpor_proto::request::ClientId;
+use torpor_proto::service_class::Priority;
 
 use crate::{Cost, WaitTotal, WorkClass};
+
+/// Beside a client that waits too, one of the next higher priority gets this many times as much.
+const PRIORITY_RATIO: u64 = 8;
+
+/// What a waiter needs of its window.
+#[derive(Clone, Copy, Default)]
+pub struct Demand {
+    pub cost: Cost,
+    /// It counts against the window and the client's turn, but takes no space in the queue.
+    pub response_cost: Cost,
+    pub priority: Priority,
+}
 
 /// Counts against its window until it is dropped.
 pub struct Permit {
@@ -59,6 +72,8 @@ struct Waiter<T> {
     /// Includes that of the response.
     cost: Cost,
     request_cost: Cost,
+    /// The virtual time that its turn takes.
+    weighted_cost: u64,
     enqueue_time: MonotonicTime,
     expiry: MonotonicTime,
 }
@@ -177,20 +192,20 @@ impl<T> Window<T> {
         deadline: MonotonicTime,
         now: MonotonicTime,
     ) -> Result<(), T> {
-        self.enqueue_with_response(item, client, cost, Cost(0), deadline, now)
+        self.enqueue_demand(item, client, Demand { cost, ..Demand::default() }, deadline, now)
     }
 
-    /// `response_cost` counts against the window and the client's turn, but takes no space in the queue.
-    pub fn enqueue_with_response(
+    pub fn enqueue_demand(
         &mut self,
         item: T,
         client: ClientId,
-        cost: Cost,
-        response_cost: Cost,
+        Demand { cost, response_cost, priority }: Demand,
         deadline: MonotonicTime,
         now: MonotonicTime,
     ) -> Result<(), T> {
         let total_cost = Cost(cost.0 + response_cost.0);
+        let weighted_cost =
+            total_cost.0 * PRIORITY_RATIO.pow(Priority::High as u32 - priority as u32);
         // A short scan shares the window of the long ones, but not their wait limit.
         let max_wait = match total_cost.is_bulk() {
             true => self.max_wait,
@@ -206,7 +221,7 @@ impl<T> Window<T> {
             return Err(item);
         }
         let queue = self.queues.entry(client).or_insert_with(|| {
-            self.schedule.insert((self.virtual_time + total_cost.0, client));
+            self.schedule.insert((self.virtual_time + weighted_cost, client));
             ClientQueue {
                 waiters: VecDeque::new(),
                 queued_cost: 0,
@@ -219,6 +234,7 @@ impl<T> Window<T> {
             item,
             cost: total_cost,
             request_cost: cost,
+            weighted_cost,
             enqueue_time: now,
             expiry,
         });
@@ -244,8 +260,9 @@ impl<T> Window<T> {
         for (mut finish_time, client) in Vec::from_iter(self.schedule.iter().copied()) {
             while self.queues.get(&client).is_some_and(|queue| queue.waiters[0].expiry <= now) {
                 let waiter = self.pop_waiter(finish_time, client, now);
-                let next_cost = self.queues.get(&client).map_or(0, |queue| queue.waiters[0].cost.0);
-                finish_time = finish_time - waiter.cost.0 + next_cost;
+                let next_cost =
+                    self.queues.get(&client).map_or(0, |queue| queue.waiters[0].weighted_cost);
+                finish_time = finish_time - waiter.weighted_cost + next_cost;
                 items.push(waiter.item);
             }
         }
@@ -261,9 +278,9 @@ impl<T> Window<T> {
         queue.departure_counts[0] += usize::from(waiter.expiry > now);
         queue.queued_cost -= waiter.request_cost.0;
         self.queued_cost -= waiter.request_cost.0;
-        let start_time = finish_time - if waiter.expiry <= now { waiter.cost.0 } else { 0 };
+        let start_time = finish_time - if waiter.expiry <= now { waiter.weighted_cost } else { 0 };
         match queue.waiters.front() {
-            Some(next) => _ = self.schedule.insert((start_time + next.cost.0, client)),
+            Some(next) => _ = self.schedule.insert((start_time + next.weighted_cost, client)),
             None => _ = self.queues.remove(&client),
         }
         waiter
@@ -338,16 +355,34 @@ mod tests {
     fn small_reads_precede_a_read_with_a_large_response() {
         let (mut window, now) = (Window::new(Cost(10), Cost(100), MAX_WAIT), MonotonicTime(0));
         for (client, response_cost) in [(1, 1000), (2, 0), (2, 0), (1, 1000)] {
-            let (id, response_cost) = (ClientId(client), Cost(response_cost));
-            window
-                .enqueue_with_response(client, id, Cost(1), response_cost, NO_DEADLINE, now)
-                .unwrap();
+            let demand =
+                Demand { cost: Cost(1), response_cost: Cost(response_cost), ..Demand::default() };
+            window.enqueue_demand(client, ClientId(client), demand, NO_DEADLINE, now).unwrap();
         }
         for expected in [2, 2, 1, 1] {
             assert!(
                 matches!(window.poll_waiter(now), Some(Admission::Granted(it, _)) if it == expected)
             );
         }
+    }
+
+    #[test]
+    fn low_priority_gets_one_turn_for_eight_and_then_all() {
+        let (mut window, now) = (Window::new(Cost(10), Cost(100), MAX_WAIT), MonotonicTime(0));
+        for priority in [[Priority::Normal; 16], [Priority::Low; 16]].concat() {
+            let demand = Demand { cost: Cost(1), priority, ..Demand::default() };
+            window
+                .enqueue_demand(priority, ClientId(priority as u64), demand, NO_DEADLINE, now)
+                .unwrap();
+        }
+        let is_low = std::iter::from_fn(|| {
+            window.poll_waiter(now).map(|it| matches!(it, Admission::Granted(Priority::Low, _)))
+        });
+        let is_low = Vec::from_iter(is_low);
+        assert_eq!(
+            [&is_low[..18], &is_low[18..]].map(|part| part.iter().filter(|it| **it).count()),
+            [2, 14]
+        );
     }
 
     #[test]

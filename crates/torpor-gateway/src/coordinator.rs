@@ -20,6 +20,7 @@ use torpor_flow::estimate_coordination_cost;
 use torpor_proto::placement::{Decision, DecisionIntent, DecisionRequest};
 use torpor_proto::request::{ClientId, RegionOperation, RegionRequest, Reply, Request, Response};
 use torpor_proto::route_page::{Position, Route};
+use torpor_proto::service_class::ServiceClass;
 use torpor_proto::txn::{
     AttemptId, ContentHash, CoordinateRequest, LockRequest, LockResponse, Outcome, OutcomeRequest,
     RetryKey, Txn,
@@ -65,7 +66,7 @@ fn compute_query_interval(part_count: usize) -> Duration {
 impl<H: Host> Gateway<H> {
     /// Coordinates `txn` in the background, so that it finishes also if the caller goes away.
     pub(crate) async fn coordinate_txn(&self, request: CoordinateRequest) -> Reply {
-        let CoordinateRequest { txn, timeout_ms, client } = request;
+        let CoordinateRequest { txn, timeout_ms, client, service_class } = request;
         txn.validate()?;
         let key = txn.get_retry_key();
         let content_hash = txn.hash_content();
@@ -84,6 +85,7 @@ impl<H: Host> Gateway<H> {
                     key,
                     content_hash,
                     client,
+                    service_class,
                     start_time,
                     answer_time: Mutex::new(start_time),
                     caller_timeout: timeout,
@@ -169,6 +171,7 @@ struct Coordinator<'a, H> {
     key: RetryKey,
     content_hash: ContentHash,
     client: ClientId,
+    service_class: ServiceClass,
     start_time: MonotonicTime,
     /// When the latest request for a lock ended.
     answer_time: Mutex<MonotonicTime>,
@@ -465,6 +468,7 @@ impl<'a, H: Host> Coordinator<'a, H> {
             let operation = RegionOperation::Lock(lock.into());
             let mut request = Request::Region(RegionRequest::new(part.route.region, operation));
             request.set_client(self.client);
+            request.set_service_class(self.service_class);
             if !holds_other_keys {
                 let max_wait = self.wait_deadline - self.gateway.get_host().now();
                 request.set_timeout(max_wait.max(MIN_LOCK_WAIT));

@@ -203,6 +203,10 @@ impl<H: Host> Gateway<H> {
                 .serve_request(router, *request, |load| self.get_host().spawn(load))
                 .map(|result| result.map(|response| Response::Placement(response.into())))
                 .boxed(),
+            Request::WithServiceClass { .. } => async {
+                Err(Error::InvalidArgument("only a store may send WithServiceClass".into()))
+            }
+            .boxed(),
             Request::Forward { store, request } => self.forward_request(store, *request).boxed(),
         }
     }

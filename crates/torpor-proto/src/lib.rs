@@ -40,6 +40,7 @@ mod retry_record;
 pub mod route_page;
 pub mod route_request;
 pub mod routed;
+pub mod service_class;
 mod shard;
 pub mod slowness;
 pub mod stamp;

@@ -14,6 +14,7 @@ use crate::placement::{PlacementRequest, PlacementResponse, StoreReport};
 use crate::read::{ReadRequest, ReadResponse, ReserveRequest};
 use crate::region::{RegionDescriptor, ReplicaStatus};
 use crate::route_request::RouteRequest;
+use crate::service_class::ServiceClass;
 use crate::traffic::TrafficEntry;
 use crate::txn::{
     AttemptId, ContentHash, CoordinateRequest, LockRequest, LockResponse, Outcome, OutcomeRequest,
@@ -50,9 +51,47 @@ pub enum Request {
     /// For a store, which has the credentials of the bucket. `torpor-bulk` defines the contents of the
     /// request and of its `Response::BackupJob`. Only a job with `is_restore` can write rows.
     RunBackupJob { job: Bytes, is_restore: bool },
+    /// From version 7 on, between stores: a `Region` or `Coordinate` request whose service class is not
+    /// the default. A client states its class in the headers of its stream.
+    WithServiceClass {
+        class: ServiceClass,
+        #[serde(deserialize_with = "deserialize_forwarded")]
+        request: Box<Request>,
+    },
 }
 
 impl Request {
+    #[inline]
+    pub fn set_service_class(&mut self, class: ServiceClass) {
+        match self {
+            Self::Region(request) => request.service_class = class,
+            Self::Coordinate(request) => request.service_class = class,
+            Self::Forward { request, .. } => request.set_service_class(class),
+            _ => {}
+        }
+    }
+
+    /// Returns the form in which the request keeps its service class on its way to another store.
+    pub fn wrap_service_class(self) -> Self {
+        let class = match &self {
+            Self::Region(request) => request.service_class,
+            Self::Coordinate(request) => request.service_class,
+            _ => return self,
+        };
+        match class == ServiceClass::default() {
+            true => self,
+            false => Self::WithServiceClass { class, request: self.into() },
+        }
+    }
+
+    /// Reverses [`Self::wrap_service_class`].
+    #[inline]
+    pub fn unwrap_service_class(self) -> Self {
+        let Self::WithServiceClass { class, mut request } = self else { return self };
+        request.set_service_class(class);
+        *request
+    }
+
     /// Returns whether a feed or other transactions may wait for this request, so that neither it nor
     /// its reply should wait for a fuller packet.
     pub fn is_urgent(&self) -> bool {
@@ -104,7 +143,7 @@ impl Request {
     }
 }
 
-/// Refuses a nested `Forward` before it descends, or deep nesting would overflow the stack.
+/// Refuses a nested `Forward` or `WithServiceClass` before it descends, or deep nesting would overflow the stack.
 fn deserialize_forwarded<'de, D: Deserializer<'de>>(source: D) -> Result<Box<Request>, D::Error> {
     thread_local! {
         static IS_IN_FORWARD: Cell<bool> = const { Cell::new(false) };
@@ -129,6 +168,9 @@ pub struct RegionRequest {
     pub required_grant: Option<GrantId>,
     /// The caller can use another replica, so a slow store answers with `Error::SlowStore`.
     pub has_alternative: bool,
+    /// It travels in [`Request::WithServiceClass`].
+    #[serde(skip)]
+    pub service_class: ServiceClass,
 }
 
 /// Distinguishes a reservation from one that a delayed copy of its request creates later.
@@ -167,6 +209,7 @@ impl RegionRequest {
             client: ClientId::default(),
             required_grant: None,
             has_alternative: false,
+            service_class: ServiceClass::default(),
         }
     }
 }
@@ -259,6 +302,18 @@ pub type Reply = Result<Response, Error>;
 mod tests {
     use super::*;
     use crate::codec::{decode, encode};
+
+    #[test]
+    fn service_class_reaches_another_store_only_in_its_wrapper() {
+        use crate::service_class::{GroupId, Priority};
+        let plain =
+            Request::Region(RegionRequest::new(RegionId(1), RegionOperation::GetReplicaStatus));
+        let mut request = plain.clone();
+        request.set_service_class(ServiceClass { group: GroupId(7), priority: Priority::Low });
+        assert_eq!(encode(&request), encode(&plain.wrap_service_class()));
+        let received: Request = decode(&encode(&request.clone().wrap_service_class())).unwrap();
+        assert_eq!(received.unwrap_service_class(), request);
+    }
 
     #[test]
     fn deeply_nested_forward_is_refused_and_a_single_one_is_decoded() {

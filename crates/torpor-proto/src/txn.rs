@@ -17,6 +17,7 @@ use crate::request::ClientId;
 pub use crate::retry_record::{
     Anchor, ContentHash, RecordedOutcome, RetryKey, RetryRecord, TryKind, is_after_retry_window,
 };
+use crate::service_class::ServiceClass;
 use crate::{Epoch, Error, Key, KeyRange, Timestamp, TxnId, Value};
 
 /// Replaces a longer retry window for [`Txn::is_unfenced_row`]. It includes the resolved lag of the restore's feed.
@@ -406,11 +407,15 @@ pub struct CoordinateRequest {
     /// How much longer the caller waits.
     pub timeout_ms: u32,
     pub client: ClientId,
+    /// It travels in [`Request::WithServiceClass`](crate::request::Request::WithServiceClass).
+    #[serde(skip)]
+    pub service_class: ServiceClass,
 }
 
 impl From<Txn> for Box<CoordinateRequest> {
     fn from(txn: Txn) -> Self {
-        Box::new(CoordinateRequest { txn, timeout_ms: u32::MAX, client: ClientId::default() })
+        let (client, service_class) = Default::default();
+        Box::new(CoordinateRequest { txn, timeout_ms: u32::MAX, client, service_class })
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use torpor_flow::{ClassCosts, ConnectionMeter, Credit, CreditIssuer, WorkerWaits};
 use torpor_proto::MonotonicTime;
+use torpor_proto::service_class::Priority;
 
 use crate::clock;
 use crate::event_loop::EventLoop;
@@ -17,8 +18,8 @@ pub struct MeteredStream {
 }
 
 impl MeteredStream {
-    pub fn new(event_loop: Arc<EventLoop>) -> Self {
-        Self { meter: ConnectionMeter::default(), event_loop }
+    pub fn new(event_loop: Arc<EventLoop>, priority: Priority) -> Self {
+        Self { meter: ConnectionMeter::new(priority), event_loop }
     }
 }
 
@@ -27,8 +28,8 @@ impl MeteredStream {
 pub struct SharedIssuer(Mutex<CreditIssuer>);
 
 impl SharedIssuer {
-    pub fn get_credit(&self) -> Credit {
-        self.0.lock().get_credit()
+    pub fn get_credit(&self, priority: Priority) -> Credit {
+        self.0.lock().get_credit(priority)
     }
 
     /// `send_time_us` is 0 for a client that does not follow its credit.
@@ -51,7 +52,7 @@ impl SharedIssuer {
     }
 
     pub fn collect_gauges(&self) -> [Gauge; 3] {
-        let credit = self.get_credit();
+        let credit = self.get_credit(Priority::Normal);
         let [read_limit, write_limit, _] = credit.limits.map(|it| it.unwrap_or_default().0 as f64);
         [
             Gauge(

@@ -93,7 +93,7 @@ pub struct Process {
     pub feed_runtime: Handle,
     /// One for each worker of a store. A placement member has none.
     pub event_loops: Vec<Arc<EventLoop>>,
-    pub credit: SharedIssuer,
+    pub credit: Arc<SharedIssuer>,
     pub data_directory: DataDirectory,
     pub addresses: NodeAddresses,
     pub credentials: Option<Credentials>,
@@ -212,7 +212,7 @@ impl Process {
         let process = Arc::new(Self {
             metrics,
             event_loops,
-            credit: SharedIssuer::default(),
+            credit: Arc::default(),
             peer_runtime: peer_runtime.clone(),
             client_runtime: Handle::current(),
             feed_runtime: feed_runtime.clone(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use torpor_client::BulkCommand;
 use torpor_client::{
     Client, ClientConfig, ClusterId, CommitRequest, Error, Freshness, Key, Mutation, NodeId,
-    Outcome, ReadOptions, Timestamp,
+    Outcome, Priority, ReadOptions, Timestamp,
 };
 use torpor_local::{
     DEFAULT_BASE_PORT, DEFAULT_DATA_DIRECTORY, LocalCluster, PORTS_PER_NODE, ZONES,
@@ -32,6 +32,9 @@ pub struct ClientArgs {
     /// The limit of a request, all retries included [default: 10s]
     #[arg(long, value_parser = parse_duration, value_name = "DURATION")]
     pub timeout: Option<Duration>,
+    /// With low, take only the capacity that other clients leave [default: low for import, export and backup]
+    #[arg(long, value_name = "low|normal")]
+    pub priority: Option<Priority>,
     #[command(flatten)]
     pub tls: TlsArgs,
     /// Print only JSON, one object per line
@@ -62,7 +65,7 @@ impl ClientArgs {
         let mut config = self.find_cluster();
         config.credentials = self.tls.credentials.clone().or(config.credentials);
         config.cluster_id = self.cluster_id.map(ClusterId).or(config.cluster_id);
-        config.zone = self.zone.clone();
+        (config.zone, config.priority) = (self.zone.clone(), self.priority);
         // An explicit timeout also waits for a cluster that is not listening yet.
         if let Some(timeout) = self.timeout {
             (config.timeout, config.refusal_timeout) = (timeout, timeout);
@@ -72,7 +75,10 @@ impl ClientArgs {
 
     /// Is [`Self::connect`] for a command that appears in the audit log.
     pub async fn connect_for_command(&self, command: BulkCommand) -> anyhow::Result<Client> {
-        let client = self.connect().await?;
+        // Users wait for a restore.
+        let default_priority = (!matches!(command, BulkCommand::Restore)).then_some(Priority::Low);
+        let args = Self { priority: self.priority.or(default_priority), ..self.clone() };
+        let client = args.connect().await?;
         client.announce_command(command).await?;
         Ok(client)
     }

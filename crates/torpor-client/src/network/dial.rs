@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tonic::metadata::{GRPC_CONTENT_TYPE, MetadataMap};
 use tonic::{Code, Status};
 use torpor_api::direct::{FEED_HEADER, Handshake};
+use torpor_api::service_class::ServiceHeaders;
 use torpor_routing::PingBudget;
 use torpor_tls::{ConnectFailure, Credentials, FailureKind};
 
@@ -30,6 +31,7 @@ pub struct Target {
     pub address: String,
     pub expected: Handshake,
     pub is_feed: bool,
+    pub service_headers: ServiceHeaders,
     pub credentials: Option<Credentials>,
     /// Learns the cluster's time from the node's replies.
     pub clock: Arc<Clock>,
@@ -73,6 +75,7 @@ impl Target {
     fn build_request(&self) -> Option<http::Request<()>> {
         let mut headers = MetadataMap::new();
         self.expected.write(&mut headers);
+        self.service_headers.write(&mut headers);
         if self.is_feed {
             headers.insert(FEED_HEADER, 1.into());
         }

@@ -151,6 +151,7 @@ async fn fetch_topology(
         address: address.to_owned(),
         expected,
         is_feed: false,
+        service_headers: config.build_service_headers().map_err(create_dial_error)?,
         accept_time: Arc::default(),
         slow_transfer_time: Arc::default(),
         credentials,

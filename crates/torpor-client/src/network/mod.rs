@@ -31,6 +31,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use torpor_api::direct::Handshake;
+use torpor_api::service_class::ServiceHeaders;
 use torpor_proto::placement::{NodeInfo, PlacementRequest, PlacementResponse, Topology};
 use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{ClusterId, Error, MonotonicTime, NodeId};
@@ -53,6 +54,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
 pub struct DirectNetwork {
     cluster: ClusterId,
     credentials: Option<Credentials>,
+    service_headers: ServiceHeaders,
     clock: Arc<Clock>,
     silence_timeout: Arc<AdaptiveTimeout>,
     ping_budget: Arc<PingBudget>,
@@ -73,11 +75,13 @@ struct NodeLinks {
 impl DirectNetwork {
     /// Fetches the topology from the first endpoint that answers.
     pub(crate) async fn connect(config: &ClientConfig) -> Result<(Self, Topology), Error> {
+        let service_headers = config.build_service_headers()?;
         let discovery = discovery::discover_cluster(config).await?;
         let topology = discovery.topology;
         let network = Self {
             cluster: topology.cluster,
             credentials: config.credentials.clone(),
+            service_headers,
             clock: discovery.clock,
             silence_timeout: discovery.silence_timeout,
             ping_budget: discovery.ping_budget,
@@ -147,6 +151,7 @@ impl DirectNetwork {
             address: address.to_owned(),
             expected,
             is_feed: false,
+            service_headers: self.service_headers.clone(),
             accept_time: Arc::default(),
             credentials: self.credentials.clone(),
             clock: self.clock.clone(),

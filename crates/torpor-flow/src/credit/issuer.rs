@@ -7,6 +7,7 @@ use std::mem;
 use std::time::Duration;
 
 use torpor_proto::MonotonicTime;
+use torpor_proto::service_class::Priority;
 
 use super::controller::Controller;
 use super::{ClassCosts, Credit, CreditClass, CreditTuning};
@@ -58,6 +59,7 @@ pub struct WorkerWaits {
 /// What an issuer knows about one connection.
 #[derive(Default)]
 pub struct ConnectionMeter {
+    priority: Priority,
     /// The least difference between the store's clock and the client's.
     min_offset_us: Option<i64>,
     /// The cost in a second, by [`CreditClass`].
@@ -66,6 +68,10 @@ pub struct ConnectionMeter {
 }
 
 impl ConnectionMeter {
+    pub fn new(priority: Priority) -> Self {
+        Self { priority, ..Self::default() }
+    }
+
     /// Returns how much longer the message took to be read than the connection's fastest one. The
     /// distance and the offset of the client's clock cancel out. A wait cannot have begun before
     /// `drain_time`, so the rest of a delay shows that the path has become longer.
@@ -102,6 +108,9 @@ struct Period {
     /// The sum of each message's cost times the rate of its connection.
     weighted_rates: [f32; CreditClass::COUNT],
     worker_waits: WorkerWaits,
+    /// The highest rate of a connection of low priority.
+    low_priority_rate: f32,
+    has_higher_priority: bool,
 }
 
 /// One for each store.
@@ -112,6 +121,9 @@ pub struct CreditIssuer {
     input_controller: Controller,
     /// For reads and writes. Bulk requests wait in their windows by design.
     worker_controllers: [Controller; 2],
+    /// Keeps the queues so short that the other connections hardly notice those of low priority.
+    low_priority_controller: Controller,
+    low_priority_rate: f32,
     period: Period,
     previous_input_delay: Duration,
     /// By [`CreditClass`]: the rate of the connection that a random unit of cost comes from. Idle and
@@ -126,8 +138,16 @@ impl CreditIssuer {
         Self { tuning, ..Self::default() }
     }
 
-    pub fn get_credit(&self) -> Credit {
-        self.credit
+    /// Returns the credit of a connection with `priority`.
+    pub fn get_credit(&self, priority: Priority) -> Credit {
+        let mut credit = self.credit;
+        if let Some(low_limit) =
+            self.low_priority_controller.get_limit().filter(|_| priority == Priority::Low)
+        {
+            credit.limits =
+                credit.limits.map(|limit| Some(limit.map_or(low_limit, |it| it.min(low_limit))));
+        }
+        credit
     }
 
     /// `send_time` is by the client's clock. The reader of the message had no unread input at `drain_time`.
@@ -142,6 +162,12 @@ impl CreditIssuer {
         self.finish_due_period(now);
         let delay = meter.record_message(&self.tuning, costs, send_time, drain_time, now);
         self.period.input_delays.push(delay.min(now - self.resume_time));
+        if meter.priority == Priority::Low {
+            self.period.low_priority_rate =
+                meter.cost_rates.into_iter().fold(self.period.low_priority_rate, f32::max);
+            return;
+        }
+        self.period.has_higher_priority = true;
         for (index, cost) in costs.0.into_iter().enumerate() {
             self.period.costs.0[index] += cost;
             self.period.weighted_rates[index] += cost as f32 * meter.cost_rates[index];
@@ -163,8 +189,15 @@ impl CreditIssuer {
         if duration > tuning.get_max_period() {
             self.resume_time = now;
         }
-        let Period { mut input_delays, costs, weighted_rates, worker_waits, .. } =
-            mem::replace(&mut self.period, Period { start_time: now, ..Period::default() });
+        let Period {
+            mut input_delays,
+            costs,
+            weighted_rates,
+            worker_waits,
+            low_priority_rate,
+            has_higher_priority,
+            ..
+        } = mem::replace(&mut self.period, Period { start_time: now, ..Period::default() });
         // The median ignores the clients whose own links are slow.
         let input_delay = match input_delays.len() {
             0 => Duration::ZERO,
@@ -194,6 +227,19 @@ impl CreditIssuer {
         let standing_delay =
             mem::replace(&mut self.previous_input_delay, input_delay).min(input_delay);
         let queue_delay = input_delay + worker_delays[0].min(worker_delays[1]);
+        self.low_priority_rate = low_priority_rate.max(self.low_priority_rate * DECAY);
+        let imposed_delay = if has_higher_priority {
+            input_delay + worker_delays[0].max(worker_delays[1])
+        } else {
+            Duration::ZERO
+        };
+        let target = tuning.get_low_priority_target();
+        self.low_priority_controller.update_limit(
+            tuning,
+            imposed_delay,
+            target,
+            self.low_priority_rate,
+        );
         let decay = |delay: Duration| {
             Some(delay.mul_f32(DECAY)).filter(|it| *it > tuning.period / 100).unwrap_or_default()
         };
@@ -246,7 +292,7 @@ mod tests {
                     self.issuer.record_message(meter, costs, send_time, drain_time, self.now);
                 }
             }
-            self.issuer.get_credit()
+            self.issuer.get_credit(self.meter.priority)
         }
     }
 
@@ -276,6 +322,18 @@ mod tests {
         store.light_meters.resize_with(50, ConnectionMeter::default);
         store.run_periods(20, 0);
         assert!(store.run_periods(4, 1000).limits[0].unwrap().0 > 2 * MESSAGE_COST);
+    }
+
+    #[test]
+    fn short_delay_limits_only_low_priority_and_only_beside_another() {
+        let mut store =
+            TestStore { meter: ConnectionMeter::new(Priority::Low), ..TestStore::default() };
+        store.run_periods(2, 0);
+        assert_eq!(store.run_periods(10, 50).limits, [None; 3]);
+        store.light_meters.resize_with(1, ConnectionMeter::default);
+        store.run_periods(1, 0);
+        assert!(store.run_periods(10, 50).limits.iter().all(Option::is_some));
+        assert_eq!(store.issuer.get_credit(Priority::Normal).limits, [None; 3]);
     }
 
     #[test]

@@ -33,6 +33,11 @@ impl CreditTuning {
         2 * self.period
     }
 
+    /// Returns the target for the delay that connections of low priority cause to others.
+    pub(super) fn get_low_priority_target(&self) -> Duration {
+        self.period / 20
+    }
+
     /// Is zero for the short `input_delay` of a store below its capacity.
     pub(super) fn compute_max_send_delay(&self, input_delay: Duration) -> Duration {
         2 * input_delay.saturating_sub(self.period / 10)

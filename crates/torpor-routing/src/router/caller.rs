@@ -6,6 +6,7 @@ use std::time::Duration;
 use torpor_flow::{MemoryCharge, measure_response};
 use torpor_proto::read::ReadResponse;
 use torpor_proto::request::{ClientId, GrantId};
+use torpor_proto::service_class::ServiceClass;
 use torpor_proto::txn::Txn;
 use torpor_proto::{Error, MonotonicTime, Timestamp};
 
@@ -19,6 +20,8 @@ type TxnObserver = Arc<dyn Fn(&Txn) + Send + Sync>;
 #[derive(Clone, Default)]
 pub(super) struct CallerSettings {
     pub client: ClientId,
+    /// `None` leaves each request its own.
+    pub service_class: Option<ServiceClass>,
     memory: Option<Arc<MemoryCharge>>,
     /// A local caller needs none, since it drops the calls that it abandons.
     pub command_ts: Option<Timestamp>,
@@ -56,10 +59,20 @@ impl<N: Network> Router<N> {
 
     /// Returns a clone whose requests count as those of `client`. The rows that it reads are added to
     /// `memory`, and a read gives `Overloaded` if they do not fit.
-    pub fn with_client(&self, client: ClientId, memory: Option<Arc<MemoryCharge>>) -> Self {
+    pub fn with_client(
+        &self,
+        client: ClientId,
+        service_class: ServiceClass,
+        memory: Option<Arc<MemoryCharge>>,
+    ) -> Self {
         Self::from_parts(
             self.shared.clone(),
-            CallerSettings { client, memory, ..self.caller.clone() },
+            CallerSettings {
+                client,
+                service_class: Some(service_class),
+                memory,
+                ..self.caller.clone()
+            },
         )
     }
 

@@ -136,6 +136,7 @@ impl<N: Network> Router<N> {
         if request.get_client() == Default::default() {
             request.set_client(self.caller.client);
         }
+        self.caller.service_class.into_iter().for_each(|class| request.set_service_class(class));
         if let Request::Region(request) = &mut request {
             request.required_grant = self.caller.required_grant;
         }

@@ -262,7 +262,8 @@ fn every_repetition_of_a_key_counts_toward_the_response_limit_and_the_memory() {
         ] {
             for reserved_keys in [BTreeSet::new(), BTreeSet::from([make_key(0)])] {
                 let charge = MemoryBudget::new(memory_mib << 20).open_account().create_charge(0);
-                let router = router.with_client(Default::default(), Some(charge.into()));
+                let router =
+                    router.with_client(Default::default(), Default::default(), Some(charge.into()));
                 let owner = TxnIdentity { id: Default::default(), first_try_ms: 0 };
                 let keys = vec![make_key(0); key_count];
                 let result = router.reserve_and_get(owner, &reserved_keys, &keys, TIMEOUT).await;

@@ -276,7 +276,8 @@ fn refusals_delay_neither_another_client_nor_another_class() {
         let send_other_requests = async {
             cluster.sleep(SECOND).await;
             cluster.take_call_count(|_, _| true);
-            let (other_router, timeout) = (router.with_client(ClientId(7), None), SECOND / 100);
+            let (other_router, timeout) =
+                (router.with_client(ClientId(7), Default::default(), None), SECOND / 100);
             _ = other_router.commit(make_commit(&[0], "other"), timeout).await;
             let other_count = cluster.take_call_count(|_, it| it.get_client() == ClientId(7));
             assert!(other_count > 0);

@@ -35,6 +35,7 @@ impl Caller {
                 client: _,
                 required_grant: _,
                 has_alternative: _,
+                service_class: _,
             }) => self.check_operation(operation),
             Request::Coordinate(request) => self.check_txn(&request.txn),
             Request::RunBackupJob { job: _, is_restore } => match is_restore {
@@ -67,6 +68,9 @@ impl Caller {
             Request::GetTimestamp => self.check_role(Role::Monitor),
             Request::Placement(request) => self.authorize_placement(request),
             Request::GetRoutes(request) => self.narrow_query(&mut request.query),
+            Request::WithServiceClass { .. } => {
+                Err(Error::InvalidArgument("only a store may send WithServiceClass".into()))
+            }
             Request::Forward { store: _, request } => self.authorize_request(request),
         }
     }

@@ -2,6 +2,8 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -19,18 +21,20 @@ use torpor_api::v1::operation::Request;
 use torpor_api::v1::operation_result::Response;
 use torpor_flow::{MemoryAccount, MemoryCharge};
 use torpor_proto::Error;
+use torpor_proto::service_class::Priority;
 use torpor_routing::Network;
 
 use super::operations::{DecodedSize, Operations};
 use super::streams::{spawn_stream, split_by_size};
+use crate::credit::SharedIssuer;
 use crate::grpc::{ClientConnection, MEMORY_POLL_INTERVAL, encode_message};
 
 const MAX_CONCURRENT_OPERATIONS: usize = 512;
 const OPERATIONS_PER_TURN: usize = 128;
 /// The future and a small result of one operation.
 const OPERATION_BYTES: usize = 6 << 10;
-/// Overload refuses an operation sooner. A slower one waits for a region or a key, and no longer
-/// counts toward `MAX_CONCURRENT_OPERATIONS`.
+/// A slower operation probably waits for a region or a key, and no longer counts toward
+/// `MAX_CONCURRENT_OPERATIONS`.
 const SLOW_OPERATION_DURATION: Duration = Duration::from_secs(1);
 /// How long the only operation of a stream waits for memory.
 const MEMORY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -42,18 +46,54 @@ struct Admitted {
     _marker: Arc<()>,
 }
 
+/// What a stream's responses tell its client about its admission.
+#[derive(Clone)]
+struct StreamCredit {
+    issuer: Arc<SharedIssuer>,
+    priority: Priority,
+    permits: Arc<Semaphore>,
+    started_count: Arc<AtomicU64>,
+}
+
+impl StreamCredit {
+    /// As many operations as can be in progress may be in transit too, so that the stream never idles.
+    fn build_message(&self) -> v1::BatchCredit {
+        let credit = self.issuer.get_credit(self.priority);
+        let free_count = self.permits.available_permits() + MAX_CONCURRENT_OPERATIONS;
+        let convert_delay = |delay: Duration| delay.as_micros().try_into().unwrap_or(u32::MAX);
+        v1::BatchCredit {
+            operation_limit: self.started_count.load(Relaxed) + free_count as u64,
+            queue_delay_us: convert_delay(credit.queue_delay),
+            max_send_delay_us: convert_delay(credit.max_send_delay),
+        }
+    }
+}
+
 struct Admission {
     client: Arc<ClientConnection>,
     memory: Arc<MemoryAccount>,
-    permits: Arc<Semaphore>,
+    credit: StreamCredit,
     /// Each admitted operation holds a clone.
     marker: Arc<()>,
     operation_count: usize,
 }
 
 impl Admission {
-    /// An operation with lists waits in its encoded form, since only that is charged until its admission.
+    /// `None` is a ping, whose answer needs memory like a result.
     async fn admit_operation(
+        &mut self,
+        operation: Option<v1::Operation>,
+    ) -> (Option<v1::Operation>, Result<Admitted, Error>) {
+        let Some(operation) = operation else {
+            return (None, self.wait_for_capacity(false, 0, 0).await);
+        };
+        let (operation, admitted) = self.wait_with_operation(operation).await;
+        self.credit.started_count.fetch_add(1, Relaxed);
+        (Some(operation), admitted)
+    }
+
+    /// An operation with lists waits in its encoded form, since only that is charged until its admission.
+    async fn wait_with_operation(
         &mut self,
         operation: v1::Operation,
     ) -> (v1::Operation, Result<Admitted, Error>) {
@@ -62,7 +102,7 @@ impl Admission {
             matches!(&operation.request, Some(Request::MultiGet(it)) if it.reserve_for.is_some());
         let list_bytes = operation.estimate_decoded_bytes();
         let mut wait =
-            pin!(self.wait_for_capacity(is_reservation, list_bytes, operation.encoded_len()));
+            pin!(self.wait_for_capacity(!is_reservation, list_bytes, operation.encoded_len()));
         if list_bytes <= OPERATION_BYTES {
             return (operation, wait.await);
         }
@@ -77,7 +117,7 @@ impl Admission {
 
     async fn wait_for_capacity(
         &mut self,
-        is_reservation: bool,
+        needs_permit: bool,
         list_bytes: usize,
         encoded_bytes: usize,
     ) -> Result<Admitted, Error> {
@@ -85,9 +125,9 @@ impl Admission {
         if self.operation_count.is_multiple_of(OPERATIONS_PER_TURN) {
             self.client.limits.call_turns.acquire_permit().await;
         }
-        let permit = match is_reservation {
-            true => None,
-            false => self.permits.clone().acquire_owned().await.ok(),
+        let permit = match needs_permit {
+            true => self.credit.permits.clone().acquire_owned().await.ok(),
+            false => None,
         };
         let decoded_bytes = OPERATION_BYTES + list_bytes;
         let (memory, bytes) = (&self.memory, decoded_bytes + encoded_bytes);
@@ -112,18 +152,23 @@ impl Admission {
 
 async fn run_operation<N: Network>(
     operations: Arc<Operations<N>>,
-    operation: v1::Operation,
+    operation: Option<v1::Operation>,
     admission: Result<Admitted, Error>,
-) -> (v1::OperationResult, Option<Admitted>) {
+) -> (Option<v1::OperationResult>, Option<Admitted>) {
+    let Some(operation) = operation else { return (None, admission.ok()) };
+    let build_refusal = |error| {
+        let response =
+            Some(Response::Error(WriteError::Refused(error, operation.get_try_kind()).into()));
+        Some(v1::OperationResult { id: operation.id, response })
+    };
     let mut admitted = match admission {
         Ok(admitted) => admitted,
-        Err(error) => {
-            let response =
-                Some(Response::Error(WriteError::Refused(error, operation.get_try_kind()).into()));
-            return (v1::OperationResult { id: operation.id, response }, None);
-        }
+        Err(error) => return (build_refusal(error), None),
     };
-    let operations = operations.with_memory(admitted.memory.clone());
+    let operations = match operations.bind_operation(&operation, admitted.memory.clone()) {
+        Ok(operations) => operations,
+        Err(error) => return (build_refusal(error), Some(admitted)),
+    };
     let mut run = pin!(operations.run_operation(operation));
     let result = match timeout(SLOW_OPERATION_DURATION, &mut run).await {
         Ok(result) => result,
@@ -132,21 +177,31 @@ async fn run_operation<N: Network>(
             run.await
         }
     };
-    (result, Some(admitted))
+    (Some(result), Some(admitted))
 }
 
 pub fn serve_batches<N: Network>(
     operations: Operations<N>,
     requests: BoxStream<'static, Result<v1::BatchRequest, Status>>,
 ) -> BoxStream<'static, Result<Bytes, Status>> {
+    let credit = StreamCredit {
+        issuer: operations.client.limits.credit.clone(),
+        priority: operations.service_class.priority,
+        permits: Semaphore::new(MAX_CONCURRENT_OPERATIONS).into(),
+        started_count: Arc::default(),
+    };
     let admission = Admission {
         client: operations.client.clone(),
         memory: operations.client.batch_memory.open_stream_account(),
-        permits: Semaphore::new(MAX_CONCURRENT_OPERATIONS).into(),
+        credit: credit.clone(),
         marker: Arc::default(),
         operation_count: 0,
     };
-    let requests = requests.map_ok(|batch| stream::iter(batch.operations).map(Ok)).try_flatten();
+    let requests = requests.map_ok(|batch| {
+        let ping = batch.operations.is_empty().then_some(None);
+        stream::iter(batch.operations.into_iter().map(Some).chain(ping)).map(Ok)
+    });
+    let requests = requests.try_flatten();
     // The status of a refused message follows the results of the earlier ones, which may have committed.
     let (status_sender, status) = oneshot::channel::<Status>();
     let state = (requests.boxed(), admission, status_sender);
@@ -173,13 +228,20 @@ pub fn serve_batches<N: Network>(
     // Each result holds its admission, which bounds the results that wait.
     spawn_stream(results.boxed())
         .try_ready_chunks(MAX_CONCURRENT_OPERATIONS)
-        .flat_map(|chunk| {
+        .flat_map(move |chunk| {
             let (results, status) = chunk.map_or_else(|it| (it.0, Some(it.1)), |it| (it, None));
-            let (results, admissions): (Vec<_>, Vec<_>) = results.into_iter().unzip();
-            let mut admissions = admissions.into_iter();
-            let responses = split_by_size(results).map(move |results| {
+            let has_only_pings = !results.is_empty() && results.iter().all(|it| it.0.is_none());
+            let results =
+                results.into_iter().filter_map(|(result, admitted)| Some((result?, admitted)));
+            let (results, admissions): (Vec<_>, Vec<_>) = results.unzip();
+            let (mut admissions, credit) = (admissions.into_iter(), credit.clone());
+            let messages = split_by_size(results).chain(has_only_pings.then(Vec::new));
+            let responses = messages.map(move |results| {
                 admissions.by_ref().take(results.len()).for_each(drop);
-                Ok(encode_message(&v1::BatchResponse { results }))
+                Ok(encode_message(&v1::BatchResponse {
+                    results,
+                    credit: Some(credit.build_message()),
+                }))
             });
             stream::iter(responses.chain(status.map(Err)))
         })

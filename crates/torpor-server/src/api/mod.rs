@@ -23,6 +23,7 @@ use tonic::{Request, Response, Status, Streaming};
 use torpor_admin::AdminClient;
 use torpor_api::error::{WriteError, to_status};
 use torpor_api::named_feed::{parse_seek_target, parse_start_checkpoint};
+use torpor_api::service_class::read_service_class;
 use torpor_api::v1::admin_server::AdminServer;
 use torpor_api::v1::torpor_server::{Torpor, TorporServer};
 use torpor_api::write::get_try_kind;
@@ -42,7 +43,7 @@ use crate::grpc::{
     take_request_stream,
 };
 
-/// The timeout of a call without a deadline, and of each operation of a `Batch` stream.
+/// The timeout of a call without a deadline, and of an operation of a `Batch` stream without one.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -70,15 +71,18 @@ impl<N: Network> PublicService<N> {
             .map_or(DEFAULT_TIMEOUT, |timeout| (timeout - timeout / 10).min(MAX_TIMEOUT));
         let caller = Caller::from_extensions(request.extensions());
         let client = ClientConnection::from_extensions(request.extensions());
-        let router = self.router.with_client(client.id, None);
-        (Operations { router, timeout, caller, client }, request.into_inner())
+        // A call with malformed headers has been refused at its admission.
+        let service_class = read_service_class(request.metadata().as_ref()).unwrap_or_default();
+        let router = self.router.with_client(client.id, service_class, None);
+        (Operations { router, timeout, caller, client, service_class }, request.into_inner())
     }
 
     /// Is [`Self::begin_call`] for a call that holds all the rows that it reads until it responds.
     fn begin_read<T>(&self, mut request: Request<T>) -> (Operations<N>, T) {
         let memory = request.extensions_mut().remove::<Arc<MemoryCharge>>();
         let (mut operations, message) = self.begin_call(request);
-        operations.router = self.router.with_client(operations.client.id, memory);
+        operations.router =
+            self.router.with_client(operations.client.id, operations.service_class, memory);
         (operations, message)
     }
 }

@@ -13,10 +13,12 @@ use torpor_api::write::{get_try_kind, parse_identity};
 use torpor_feed::FeedClient;
 use torpor_flow::{MemoryCharge, estimate_coordination_cost};
 use torpor_proto::limits::{MAX_READ_KEYS, MAX_TXN_KEYS, check_limit};
+use torpor_proto::service_class::ServiceClass;
 use torpor_proto::txn::{Outcome, TryKind, Txn};
 use torpor_proto::{Error, ErrorCode, MonotonicTime};
 use torpor_routing::{AddOutcome, CommitRequest, Network, ReadOptions, Router};
 
+use super::MAX_TIMEOUT;
 use crate::access::{Caller, Role};
 use crate::grpc::ClientConnection;
 
@@ -67,18 +69,29 @@ pub struct Operations<N: Network> {
     pub timeout: Duration,
     pub caller: Caller,
     pub client: Arc<ClientConnection>,
+    pub service_class: ServiceClass,
 }
 
 impl<N: Network> Operations<N> {
-    /// Returns a clone that charges the rows that it reads to `memory`.
-    pub fn with_memory(&self, memory: Arc<MemoryCharge>) -> Self {
-        let router = self.router.with_client(self.client.id, Some(memory));
-        Self {
-            router,
-            timeout: self.timeout,
+    /// Returns a clone with the priority and the timeout of `operation`, which charges the rows that it reads
+    /// to `memory`.
+    pub fn bind_operation(
+        &self,
+        operation: &v1::Operation,
+        memory: Arc<MemoryCharge>,
+    ) -> Result<Self, Error> {
+        let service_class = self.service_class.lower_priority(operation.find_priority()?);
+        let timeout = match operation.timeout_ms {
+            0 => self.timeout,
+            timeout_ms => Duration::from_millis(timeout_ms.into()).min(MAX_TIMEOUT),
+        };
+        Ok(Self {
+            router: self.router.with_client(self.client.id, service_class, Some(memory)),
+            timeout,
             caller: self.caller.clone(),
             client: self.client.clone(),
-        }
+            service_class,
+        })
     }
 
     pub async fn get(&self, request: v1::GetRequest) -> Result<v1::GetResponse, Error> {

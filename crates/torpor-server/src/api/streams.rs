@@ -36,7 +36,7 @@ pub async fn serve_feed<N: Network>(
     request: v1::FeedRequest,
     request_bytes: usize,
 ) -> Result<Extensions, Error> {
-    let (Operations { router, timeout, caller, client }, is_auto_ack) =
+    let (Operations { router, timeout, caller, client, .. }, is_auto_ack) =
         (operations, request.auto_ack);
     let name = Some(request.name.clone()).filter(|name| !name.is_empty());
     name.iter().try_for_each(|name| caller.authorize_consumer_change("consume", name))?;

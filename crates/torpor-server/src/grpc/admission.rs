@@ -11,6 +11,7 @@ use tonic::Status;
 use torpor_api::direct::Envelope;
 use torpor_api::error::{WriteError, to_status};
 use torpor_api::request_codec::decode_request;
+use torpor_api::service_class::read_service_class;
 use torpor_api::{FILE_DESCRIPTOR_SET, MAX_MESSAGE_BYTES};
 use torpor_flow::MemoryCharge;
 use torpor_proto::Error;
@@ -40,6 +41,9 @@ pub struct OpenCallCharge {
 
 /// The innermost layer of the router. A path that it does not know is charged as a call with one message.
 pub async fn admit_call(request: Request, next: Next) -> Response {
+    if let Err(error) = read_service_class(request.headers()) {
+        return refuse_request(request, error).await;
+    }
     run_admitted_call(request, next).await.unwrap_or_else(Status::into_http)
 }
 

@@ -132,7 +132,7 @@ fn list_fields(mut message: Bytes) -> impl Iterator<Item = (u32, Bytes)> {
 /// is small. Field 1 comes first, since a `WatchRequest` applies it first wherever it was encoded.
 fn divide_message(message: Bytes) -> impl Iterator<Item = Bytes> {
     let (small_message, message) = match message.len() {
-        1..=SMALL_MESSAGE_BYTES => (Some(message), Bytes::new()),
+        ..=SMALL_MESSAGE_BYTES => (Some(message), Bytes::new()),
         _ => (None, message),
     };
     let first_fields = list_fields(message.clone()).filter(|(tag, _)| *tag == 1);
@@ -157,7 +157,8 @@ mod tests {
 
     #[test]
     fn small_messages_hold_the_operations_of_a_large_one() {
-        let operations = Vec::from_iter((0..10_000).map(|id| v1::Operation { id, request: None }));
+        let operations =
+            Vec::from_iter((0..10_000).map(|id| v1::Operation { id, ..Default::default() }));
         let message = v1::BatchRequest { operations: operations.clone() }.encode_to_vec();
         let actual = divide_message(message.into()).flat_map(|part| {
             assert!(part.len() < SMALL_MESSAGE_BYTES + 10);

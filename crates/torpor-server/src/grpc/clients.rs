@@ -16,6 +16,7 @@ use super::pacing::TurnQueue;
 use super::pings::Pinger;
 use super::window::ReceiveWindow;
 use crate::api::FeedSessions;
+use crate::credit::SharedIssuer;
 use crate::event_loop::EventLoop;
 use crate::options::NodeOptions;
 use crate::process::Process;
@@ -66,6 +67,7 @@ pub struct SharedLimits {
     /// Each permit keeps up to 2 MiB of values in memory, for which a `Feed` call has placeholders.
     pub feed_chunk_leases: Arc<Semaphore>,
     window_memory: Arc<MemoryBudget>,
+    pub credit: Arc<SharedIssuer>,
     pub call_turns: TurnQueue,
     pub catch_up_turns: TurnQueue,
     pub bulk_writes: AsyncWindow,
@@ -141,6 +143,7 @@ impl SharedLimits {
                 .into(),
             feed_chunk_leases: Semaphore::new(memory_bytes / BUDGET_BYTES_PER_CHUNK_LEASE).into(),
             window_memory: MemoryBudget::new(memory_bytes / 2),
+            credit: process.credit.clone(),
             call_turns: TurnQueue::new(thread_count),
             catch_up_turns: TurnQueue::new(thread_count),
             bulk_writes: AsyncWindow::new(Cost::of_bytes(bulk_bytes), WorkClass::BulkWrite),

@@ -13,8 +13,11 @@ use prost::encoding::{WireType, encode_key, encode_varint};
 use tonic::{Extensions, Request, Response, Status, Streaming};
 use torpor_api::direct::direct_server::Direct;
 use torpor_api::direct::{self, Envelope, Handshake};
+use torpor_api::error::to_status;
+use torpor_api::service_class::read_service_class;
 use torpor_flow::{ClassCosts, Cost, CreditCharge, CreditClass};
 use torpor_proto::codec::{self, DecodeError};
+use torpor_proto::service_class::ServiceClass;
 
 use super::reply_queue::Payload;
 use super::response::MAX_CLAIMED_WINDOW_BYTES;
@@ -66,13 +69,15 @@ impl Direct for DirectService {
         )?;
         let client = ClientConnection::from_extensions(request.extensions());
         let caller = Caller::from_extensions(request.extensions());
+        let service_class = read_service_class(request.metadata().as_ref()).map_err(to_status)?;
         let event_loop = client
             .find_event_loop()
             .filter(|_| !request.metadata().contains_key(direct::FEED_HEADER))
             .cloned();
         let messages = ExchangeStream {
             process: self.process.clone(),
-            meter: event_loop.clone().map(MeteredStream::new),
+            meter: event_loop.clone().map(|it| MeteredStream::new(it, service_class.priority)),
+            service_class,
             replies: Arc::new(ReplyQueue::new(
                 caller,
                 client.id,
@@ -111,12 +116,16 @@ struct ExchangeStream {
     unsent_segments: VecDeque<Bytes>,
     /// `None` for a stream without credit: one of a feed, or at a placement member.
     meter: Option<MeteredStream>,
+    service_class: ServiceClass,
 }
 
 impl ExchangeStream {
     /// Returns the fields that accompany every reply.
     fn build_envelope(&self) -> Envelope {
-        let credit = self.meter.as_ref().map(|_| self.process.credit.get_credit());
+        let credit = self
+            .meter
+            .as_ref()
+            .map(|_| self.process.credit.get_credit(self.service_class.priority));
         Envelope {
             cluster_time_ms: clock::find_confirmed_cluster_ms(),
             send_interval_us: self.replies.get_send_interval().as_micros() as u32,
@@ -128,8 +137,10 @@ impl ExchangeStream {
         let payload = &envelope.payload;
         let (mut gets, caller) =
             (GetSorter::new(self.process.event_loops.len()), self.replies.get_caller());
+        // A list of gets has no service class.
+        let is_default_class = self.service_class == ServiceClass::default();
         let entries = direct::decode_requests(payload, |entry| {
-            caller.may_read_key(entry.get.key) && gets.add_get(entry)
+            is_default_class && caller.may_read_key(entry.get.key) && gets.add_get(entry)
         })?;
         let request_count = entries.len() + gets.count_gets();
         if let Some(meter) = &mut self.meter {
@@ -150,6 +161,7 @@ impl ExchangeStream {
                 self.replies.push_replies(&mut payload);
                 return None;
             }
+            request.set_service_class(self.service_class);
             let target = ReplyTarget::Client { queue: self.replies.clone(), id };
             Some(ReceivedRequest { target, request, encoded_bytes })
         });

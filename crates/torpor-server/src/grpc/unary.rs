@@ -18,6 +18,7 @@ use tonic::Status;
 use tonic::metadata::GRPC_CONTENT_TYPE;
 use tonic::service::Routes;
 use torpor_api::direct::CLUSTER_HEADER;
+use torpor_api::service_class::read_service_class;
 use torpor_flow::MemoryCharge;
 use torpor_proto::ClusterId;
 
@@ -86,6 +87,7 @@ impl UnaryCall {
         if let Some(header) = headers.get(CLUSTER_HEADER_NAME) {
             cluster_check::check_header(header, services.cluster).ok()?;
         }
+        read_service_class(headers).ok()?;
         (headers.get(ENCODING_HEADER_NAME).is_none_or(|encoding| encoding == "identity"))
             .then(|| Self { method, services: services.clone(), client: client.clone() })
     }

@@ -125,6 +125,9 @@ impl StoreCore {
 
     fn dispatch_request(&self, dispatch: &mut Dispatch<'_>, received: ReceivedRequest) {
         let ReceivedRequest { target, mut request, encoded_bytes } = received;
+        if !matches!(target, ReplyTarget::Client { .. }) {
+            request = request.unwrap_service_class();
+        }
         request.set_client(target.get_client(request.get_client()));
         let is_from_client = matches!(target, ReplyTarget::Client { .. });
         let Store { config, control, queue_limits, .. } = &*self.store;

@@ -12,6 +12,7 @@ use torpor_proto::inspection::Inspection;
 use torpor_proto::placement::{Decision, DecisionRequest, Topology};
 use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::AttemptId;
+use torpor_proto::version::Version;
 use torpor_proto::{MonotonicTime, NodeId, RegionId, Timestamp};
 use torpor_routing::{CallError, Network};
 use torpor_store::ControlInput;
@@ -58,6 +59,10 @@ impl Network for StoreHost {
                 transport.choose_worker_lane(node, self.get_worker_index(it.region))
             }
             request => transport.choose_call_lane(node, request),
+        };
+        let request = match self.0.config.version.is_active(Version::V7) {
+            true => request.wrap_service_class(),
+            false => request,
         };
         transport.call_on_lane(node, lane, request, deadline).await
     }

@@ -30,7 +30,7 @@ impl StoreCredit {
     }
 
     pub fn get_credit(&self) -> Credit {
-        self.issuer.get_credit()
+        self.issuer.get_credit(Default::default())
     }
 
     pub fn record_arrival(

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use torpor_flow::{
-    AdaptiveRateLimit, Admission, Cost, Permit, ResponseCostEstimator, WaitTotal, Window,
+    AdaptiveRateLimit, Admission, Cost, Demand, Permit, ResponseCostEstimator, WaitTotal, Window,
     WindowScale, WorkClass, classify_operation, measure_response,
 };
 use torpor_proto::check::Congestion;
@@ -241,9 +241,9 @@ impl Worker {
         {
             return self.start_admitted_request(pending, class, state, permit);
         }
-        if let Err(pending) =
-            window.enqueue_with_response(pending, client, cost, response_cost, deadline, now)
-        {
+        let demand =
+            Demand { cost, response_cost, priority: pending.request.service_class.priority };
+        if let Err(pending) = window.enqueue_demand(pending, client, demand, deadline, now) {
             self.refuse_request(pending);
         }
     }

@@ -146,14 +146,14 @@ async fn batch_answers_each_operation_and_feed_delivers_the_writes() {
     let mut stub = connect_stub(&cluster, 1).await;
     let mut feed = stub.feed(v1::FeedRequest::default()).await.unwrap().into_inner();
 
-    let mut operations = vec![v1::Operation { id: 0, request: None }];
+    let mut operations = vec![v1::Operation::default()];
     operations.extend((1..=1000).map(|id| {
         let put = v1::PutRequest {
             key: format!("b{id}").into(),
             value: "v".into(),
             ..Default::default()
         };
-        v1::Operation { id, request: Some(operation::Request::Put(put)) }
+        v1::Operation { id, request: Some(operation::Request::Put(put)), ..Default::default() }
     }));
     let responses = stub.batch(stream::iter([v1::BatchRequest { operations }])).await.unwrap();
     let responses: Vec<_> = limit_time(responses.into_inner().try_collect()).await.unwrap();
@@ -179,6 +179,55 @@ async fn batch_answers_each_operation_and_feed_delivers_the_writes() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn batch_states_its_credit_and_takes_priorities_and_timeouts() {
+    let cluster = TestCluster::start().await;
+    let mut stub = connect_stub(&cluster, 1).await;
+    let (sender, requests) = futures::channel::mpsc::unbounded();
+    let mut request = tonic::Request::new(requests);
+    request.metadata_mut().insert("torpor-group", "analysts".parse().unwrap());
+    let mut responses = stub.batch(request).await.unwrap().into_inner();
+    let mut exchange = async |operations: Vec<v1::Operation>| {
+        sender.unbounded_send(v1::BatchRequest { operations }).unwrap();
+        let response = limit_time(responses.message()).await.unwrap().unwrap();
+        let result = response.results.into_iter().next().and_then(|result| result.response);
+        (result, response.credit.unwrap().operation_limit)
+    };
+    assert_eq!(exchange(Vec::new()).await, (None, 1024));
+
+    let create_put = |key: &str, priority: i32, timeout_ms: u32| {
+        let put = v1::PutRequest { key: key.to_owned().into(), ..Default::default() };
+        vec![v1::Operation {
+            id: 0,
+            request: Some(operation::Request::Put(put)),
+            priority,
+            timeout_ms,
+        }]
+    };
+    // The leaders of these keys are on different stores, so some requests cross a peer link.
+    for (key, expected_limit) in ["a", "b", "c", "d"].into_iter().zip(1025..) {
+        let (result, limit) = exchange(create_put(key, v1::Priority::Low.into(), 60_000)).await;
+        assert!(matches!(result, Some(operation_result::Response::Put(_))), "{result:?}");
+        assert!((expected_limit - 1..=expected_limit).contains(&limit), "limit {limit}");
+    }
+    let (result, _) = exchange(create_put("a", 99, 0)).await;
+    assert!(
+        matches!(&result, Some(operation_result::Response::Error(it)) if it.message.contains("priority 99"))
+    );
+
+    let mut request = tonic::Request::new(v1::GetRequest { key: "a".into(), options: None });
+    request.metadata_mut().insert("torpor-priority", "urgent".parse().unwrap());
+    assert_eq!(stub.get(request).await.unwrap_err().code(), Code::InvalidArgument);
+
+    for store in ["store-1", "store-3"] {
+        cluster.local.kill_node(store).await.unwrap();
+    }
+    let start_time = std::time::Instant::now();
+    let (result, _) = exchange(create_put("a", 0, 50)).await;
+    assert!(matches!(result, Some(operation_result::Response::Error(_))), "{result:?}");
+    assert!(start_time.elapsed() < Duration::from_secs(9), "the default timeout has applied");
 }
 
 #[tokio::test]

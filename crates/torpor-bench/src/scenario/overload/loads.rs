@@ -398,7 +398,7 @@ impl LoadGenerator {
                 0 => Request::Put(put),
                 _ => Request::Get(v1::GetRequest { key: put.key, options: None }),
             };
-            v1::Operation { id: id as u64, request: Some(request) }
+            v1::Operation { id: id as u64, request: Some(request), ..Default::default() }
         };
         let batches = stream::iter(0..10_000).map(create_operation).chunks(100);
         let requests = batches.map(|operations| v1::BatchRequest { operations });

@@ -69,7 +69,9 @@ async fn read_only_client_cannot_write_in_a_batch_or_see_other_boundaries() {
     let mut stub = TorporClient::new(secure.open_channel(&reader).await);
     assert_status_denied(stub.put(build_put("b/1")).await);
     let request = Some(operation::Request::Put(build_put("b/1")));
-    let batch = v1::BatchRequest { operations: vec![v1::Operation { id: 1, request }] };
+    let batch = v1::BatchRequest {
+        operations: vec![v1::Operation { id: 1, request, ..Default::default() }],
+    };
     let mut responses = stub.batch(stream::iter([batch])).await.unwrap().into_inner();
     let response = responses.message().await.unwrap().unwrap().results.remove(0).response;
     let Some(operation_result::Response::Error(error)) = response else { panic!("{response:?}") };
