@@ -58,7 +58,6 @@ rows without one, and this table is the result. A name with a slash is a script 
 | A leader stalls under congestion | `stalled_leader_steps_down_promptly_while_the_stores_are_congested` |
 | The retention ends late | `shard_fails_at_once_after_an_outage_beyond_its_max_hold`, in `torpor-placement` |
 | An interrupted full backup | **None**. `interrupted_full_backup_holds_its_snapshot_for_keep_history` asserts the longer hold, and so fails if that changes |
-| The largest requests meet in a small store | `limits/largest_calls_of_every_kind` |
 | Slow consumers of different large transactions | `limits/slow_rust_feeds_of_distinct_transactions` |
 | Feeds on a slow link get copies | `limits/replays_on_slow_link_get_copies` |
 | A feed stays at a slow store | `feed_leaves_a_slow_store_soon_after_its_own_link_was_slow`, in `torpor-routing`, for a lag above 2 s only |

@@ -20,6 +20,8 @@ enum State {
     Waiting {
         start_time: MonotonicTime,
         interval: Interval,
+        /// The cost that left in a second of the previous interval, if the queue grew in it.
+        insufficient_rate: Option<f64>,
     },
     /// Lasts until the queue is empty.
     Overloaded,
@@ -45,25 +47,31 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    /// An overload is lasting once the queue has existed for a quarter of `timeout`, still grows, and needs
-    /// more than half of `timeout` to drain.
+    /// An overload is lasting once the queue has existed for half of `timeout`, still grows, and needs the
+    /// other half to drain. So a burst that the store can serve within one timeout is none.
     pub fn add_request(&mut self, cost: Cost, timeout: Duration, now: MonotonicTime) {
         self.waiting_cost += cost.0;
         if matches!(self.state, State::Empty) {
-            self.state = State::Waiting { start_time: now, interval: Interval::new(now) };
+            self.state = State::Waiting {
+                start_time: now,
+                interval: Interval::new(now),
+                insufficient_rate: None,
+            };
         }
-        let State::Waiting { start_time, interval } = &mut self.state else { return };
+        let State::Waiting { start_time, interval, insufficient_rate } = &mut self.state else {
+            return;
+        };
         interval.arrived_cost += cost.0;
         let duration = now - interval.start_time;
-        if duration < timeout / INTERVALS_PER_TIMEOUT {
-            return;
+        if duration >= timeout / INTERVALS_PER_TIMEOUT {
+            let Interval { arrived_cost, sent_cost, .. } =
+                std::mem::replace(interval, Interval::new(now));
+            *insufficient_rate = (arrived_cost > sent_cost + sent_cost / 8)
+                .then(|| sent_cost as f64 / duration.as_secs_f64());
         }
-        let Interval { arrived_cost, sent_cost, .. } =
-            std::mem::replace(interval, Interval::new(now));
-        let servable_cost = sent_cost as f64 * (timeout / 2).div_duration_f64(duration);
-        if now - *start_time >= timeout / 4
-            && arrived_cost > sent_cost + sent_cost / 8
-            && self.waiting_cost as f64 > servable_cost
+        if interval.start_time - *start_time >= timeout / 2
+            && insufficient_rate
+                .is_some_and(|rate| self.waiting_cost as f64 > rate * (timeout / 2).as_secs_f64())
         {
             self.state = State::Overloaded;
         }
@@ -115,13 +123,13 @@ mod tests {
 
     #[test]
     fn burst_and_closed_loop_wait_until_their_deadlines() {
-        assert_eq!(find_overload_ms(|time_ms| if time_ms < 2000 { 150 } else { 0 }), None);
+        assert_eq!(find_overload_ms(|time_ms| if time_ms < 4900 { 150 } else { 0 }), None);
         assert_eq!(find_overload_ms(|time_ms| if time_ms == 0 { 80_000 } else { 10 }), None);
     }
 
     #[test]
     fn growing_queue_is_an_overload_before_a_request_would_expire() {
-        assert_eq!(find_overload_ms(|_| 50), Some(2500));
-        assert_eq!(find_overload_ms(|_| 15), Some(10_000));
+        assert_eq!(find_overload_ms(|_| 50), Some(5000));
+        assert_eq!(find_overload_ms(|_| 15), Some(9998));
     }
 }

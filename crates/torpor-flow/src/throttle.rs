@@ -83,16 +83,17 @@ impl<T> Throttle<T> {
         has_capacity
     }
 
-    /// A waiter without a `timeout` is never refused.
+    /// A waiter without a `timeout` is never refused. Both that and its wait count from `arrival_time`.
     pub fn push_waiter(
         &mut self,
         item: T,
         cost: Cost,
         timeout: Option<Duration>,
+        arrival_time: MonotonicTime,
         now: MonotonicTime,
     ) {
         self.backlog.add_request(cost, timeout.unwrap_or(Duration::MAX), now);
-        self.waiters.push_back(Waiter { item, cost, arrival_time: now, timeout });
+        self.waiters.push_back(Waiter { item, cost, arrival_time, timeout });
     }
 
     /// Takes the success of a request that has acquired `cost`. The limit grows only while it binds.
@@ -155,7 +156,7 @@ mod tests {
     /// `capacity` of them.
     fn count_answers(capacity: usize) -> (usize, usize) {
         let (mut throttle, mut in_flight_count, mut counts) = (Throttle::default(), 0, (0, 0));
-        (0..10_000).for_each(|_| throttle.push_waiter((), COST, None, NOW));
+        (0..10_000).for_each(|_| throttle.push_waiter((), COST, None, NOW, NOW));
         throttle.release_cost(Cost(0), NOW, |(), _| (in_flight_count += 1, true).1);
         for round in 0..300 {
             let request_count = std::mem::take(&mut in_flight_count);
@@ -164,7 +165,7 @@ mod tests {
                     true => throttle.record_success(COST),
                     false => _ = throttle.record_refusal(COST),
                 }
-                throttle.push_waiter((), COST, None, NOW);
+                throttle.push_waiter((), COST, None, NOW, NOW);
                 throttle.release_cost(COST, NOW, |(), _| (in_flight_count += 1, true).1);
             }
             if round >= 200 {

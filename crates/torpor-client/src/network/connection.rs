@@ -64,7 +64,7 @@ struct Shared {
 struct State {
     outbox: Outbox,
     calls: CallQueue<Caller>,
-    last_id: u64,
+    next_id: u64,
     /// `None` while no call is pending.
     check_time: Option<Instant>,
     silence: Silence,
@@ -177,19 +177,14 @@ impl Connection {
         {
             counters::record_ping();
         }
-        let State { calls, outbox, last_id, .. } = &mut *state;
-        *last_id += 1;
+        let State { calls, outbox, next_id, .. } = &mut *state;
+        let id = *next_id;
+        *next_id += 1;
         let (pending_count, old_times) =
             (calls.count_calls(), (outbox.get_flush_time(), calls.find_release_time()));
         calls.set_blocked(outbox.count_closed_bytes() >= MAX_OUTBOX_BYTES);
-        if calls.add_call(
-            *last_id,
-            request,
-            caller,
-            limits.deadline,
-            clock.convert_from_instant(now),
-        ) {
-            outbox.push_request(*last_id, request, pending_count, now);
+        if calls.add_call(id, request, caller, limits.deadline, clock.convert_from_instant(now)) {
+            outbox.push_request(id, request, pending_count, now);
         }
         let needs_wake_up = outbox.has_due_batch(now)
             || (outbox.get_flush_time(), calls.find_release_time()) != old_times;

@@ -224,9 +224,17 @@ impl<N: Network> RegionCall<'_, N> {
             || Rank::from_request(&request) == Rank::Continuation && !retry.has_overload();
         let charge = CreditCharge::from_request(&request).filter(|_| !is_exempt);
         drop(request);
-        let timeout = router.caller.timeout_after_refusal.is_none().then(|| retry.deadline - now);
+        let arrival_time = retry.record_throttle(now);
+        let timeout =
+            router.caller.timeout_after_refusal.is_none().then(|| retry.deadline - arrival_time);
         let permit = charge.and_then(|it| {
-            health.throttles.request_permit(network, router.caller.client, it, timeout)
+            health.throttles.request_permit(
+                network,
+                router.caller.client,
+                it,
+                timeout,
+                arrival_time,
+            )
         });
         self.permit = permit.map(Box::new);
         let Some(permit) = self.permit.as_mut().filter(|permit| !permit.is_granted()) else {
@@ -235,7 +243,8 @@ impl<N: Network> RegionCall<'_, N> {
         match timeout {
             Some(timeout) => {
                 let margin = CreditTuning::compute_refusal_margin(timeout, Duration::ZERO);
-                run_until(network, now + (timeout - margin), permit.wait_for_decision()).await;
+                run_until(network, arrival_time + (timeout - margin), permit.wait_for_decision())
+                    .await;
             }
             None => permit.wait_for_decision().await,
         }

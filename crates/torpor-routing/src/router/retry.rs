@@ -80,6 +80,8 @@ struct RetryState {
     has_abandoned_try: bool,
     /// A try has ended in `Overloaded`.
     has_overload: bool,
+    /// When the operation first met a throttle.
+    throttle_time: Option<MonotonicTime>,
     /// When a store first answered that the route is stale.
     stale_route_time: Option<MonotonicTime>,
     /// The first node at which a try timed out during a slow transfer.
@@ -167,6 +169,11 @@ impl Retry {
     pub(super) fn record_abandoned_try(&mut self, path: Path) {
         (self.state.may_have_effect, self.state.has_abandoned_try) = (true, true);
         self.exclude_path(path);
+    }
+
+    /// Returns the time of the first call, so that the waits before all tries add up.
+    pub(super) fn record_throttle(&mut self, now: MonotonicTime) -> MonotonicTime {
+        *self.state.throttle_time.get_or_insert(now)
     }
 
     pub(super) fn has_overload(&self) -> bool {

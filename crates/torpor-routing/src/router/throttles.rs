@@ -61,6 +61,7 @@ impl Throttles {
         client: ClientId,
         CreditCharge { class, cost }: CreditCharge,
         timeout: Option<Duration>,
+        arrival_time: MonotonicTime,
     ) -> Option<ThrottlePermit<'a, N>> {
         let (key, now, mut by_key) = ((client, class), network.now(), self.by_key.lock());
         let throttle = by_key.get_mut(&key).filter(|throttle| throttle.is_active(now))?;
@@ -68,7 +69,7 @@ impl Throttles {
             PermitState::Granted
         } else {
             let (sender, receiver) = oneshot::channel();
-            throttle.push_waiter(sender, cost, timeout, now);
+            throttle.push_waiter(sender, cost, timeout, arrival_time, now);
             self.end_time.fetch_max(throttle.extend_activity(now).0, Relaxed);
             PermitState::Waiting(receiver)
         };

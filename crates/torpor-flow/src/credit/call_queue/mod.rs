@@ -22,9 +22,34 @@ use self::class_queue::ClassQueue;
 pub use self::class_queue::Rank;
 use self::peer_credit::PeerCredit;
 use super::{Credit, CreditCharge, CreditClass, CreditTuning};
+use crate::Cost;
 
 /// The region, the key, and whether the get needs a `read_ts`.
 type GetKey = (RegionId, Key, bool);
+
+/// The requests of transactions that read have a queue of their own, with the limit of the writes. At
+/// contended keys they are slow and are repeated, and would otherwise take the other writes' credit.
+const QUEUE_CLASSES: [CreditClass; 4] =
+    [CreditClass::Read, CreditClass::Write, CreditClass::Bulk, CreditClass::Write];
+const TRANSACTION_QUEUE_INDEX: usize = 3;
+
+#[derive(Clone, Copy)]
+struct QueueCharge {
+    index: usize,
+    cost: Cost,
+}
+
+impl QueueCharge {
+    #[inline]
+    fn from_request(request: &Request) -> Option<Self> {
+        let CreditCharge { class, cost } = CreditCharge::from_request(request)?;
+        let is_of_transaction = class == CreditClass::Write && request.is_urgent();
+        Some(Self {
+            index: if is_of_transaction { TRANSACTION_QUEUE_INDEX } else { class as usize },
+            cost,
+        })
+    }
+}
 
 /// One request, and the callers of type `T` that wait for its reply.
 pub struct Call<T> {
@@ -37,12 +62,12 @@ pub struct Call<T> {
 
 enum CallState {
     Waiting(Box<WaitingRequest>),
-    Sent { time: MonotonicTime, charge: Option<CreditCharge> },
+    Sent { time: MonotonicTime, charge: Option<QueueCharge> },
 }
 
 struct WaitingRequest {
     request: Request,
-    charge: CreditCharge,
+    charge: QueueCharge,
     arrival_time: MonotonicTime,
     /// The limit for the reply, which counts from the time at which the request leaves.
     reply_timeout: Duration,
@@ -74,7 +99,7 @@ pub enum Release<T> {
 pub struct CallQueue<T> {
     tuning: CreditTuning,
     calls: FxHashMap<u64, Call<T>>,
-    classes: [ClassQueue; CreditClass::COUNT],
+    classes: [ClassQueue; QUEUE_CLASSES.len()],
     /// Names only calls that are `Waiting`.
     waiting_gets: FxHashMap<GetKey, u64>,
     credit: PeerCredit,
@@ -131,10 +156,10 @@ impl<T> CallQueue<T> {
         deadline: MonotonicTime,
         now: MonotonicTime,
     ) -> bool {
-        let charge = CreditCharge::from_request(request);
+        let charge = QueueCharge::from_request(request);
         if let Some(charge) = charge {
-            let limit = self.credit.get_limit(&self.tuning, charge.class as usize);
-            let class = &mut self.classes[charge.class as usize];
+            let limit = self.credit.get_limit(&self.tuning, QUEUE_CLASSES[charge.index]);
+            let class = &mut self.classes[charge.index];
             if self.is_blocked || self.credit.is_paced() || !class.try_charge(charge.cost, limit) {
                 let reply_timeout = deadline - now;
                 let request = request.clone();
@@ -172,7 +197,7 @@ impl<T> CallQueue<T> {
             // Other transactions may be waiting for its keys.
             self.credit.shorten_send_delay();
         }
-        let class = &mut self.classes[waiting.charge.class as usize];
+        let class = &mut self.classes[waiting.charge.index];
         class.push_id(rank, deadline, id);
         class.backlog.add_request(waiting.charge.cost, timeout, waiting.arrival_time);
         let state = CallState::Waiting(waiting.into());
@@ -183,7 +208,7 @@ impl<T> CallQueue<T> {
     #[inline]
     pub fn find_release_time(&self) -> Option<MonotonicTime> {
         let can_release = |(index, class): (usize, &ClassQueue)| {
-            class.can_release(self.credit.get_limit(&self.tuning, index))
+            class.can_release(self.credit.get_limit(&self.tuning, QUEUE_CLASSES[index]))
         };
         (self.classes.iter().enumerate().any(can_release) && !self.is_blocked)
             .then(|| self.credit.get_send_time())
@@ -198,8 +223,8 @@ impl<T> CallQueue<T> {
         if self.find_release_time().is_none_or(|time| time > now) {
             return;
         }
-        for index in 0..CreditClass::COUNT {
-            let limit = self.credit.get_limit(&self.tuning, index);
+        for (index, class) in QUEUE_CLASSES.into_iter().enumerate() {
+            let limit = self.credit.get_limit(&self.tuning, class);
             while let Some(id) = self.classes[index].pop_id(limit) {
                 handle_release(self.release_call(id, now));
             }
@@ -209,7 +234,7 @@ impl<T> CallQueue<T> {
     fn release_call(&mut self, id: u64, now: MonotonicTime) -> Release<T> {
         let call = self.calls.get_mut(&id).expect("a class lists only existing calls");
         let CallState::Waiting(waiting) = &call.state else { panic!("call {id} has been sent") };
-        let (charge, class) = (waiting.charge, &mut self.classes[waiting.charge.class as usize]);
+        let (charge, class) = (waiting.charge, &mut self.classes[waiting.charge.index]);
         let timeout = call.deadline - waiting.arrival_time;
         let max_wait =
             class.backlog.compute_max_wait(&self.tuning, timeout, self.credit.get_queue_delay());
@@ -255,8 +280,8 @@ impl<T> CallQueue<T> {
             self.calls.insert(id, call);
             return None;
         };
-        if let Some(CreditCharge { class, cost }) = charge {
-            self.classes[class as usize].remove_charge(cost);
+        if let Some(QueueCharge { index, cost }) = charge {
+            self.classes[index].remove_charge(cost);
         }
         self.credit.record_answer(time);
         Some(call)
@@ -272,13 +297,13 @@ impl<T> CallQueue<T> {
         let call = self.calls.remove(&id)?;
         match &call.state {
             CallState::Waiting(waiting) => {
-                self.classes[waiting.charge.class as usize]
+                self.classes[waiting.charge.index]
                     .backlog
                     .remove_request(waiting.charge.cost, false);
                 self.remove_waiting_get(id, &waiting.request);
             }
             CallState::Sent { charge: Some(charge), .. } => {
-                self.classes[charge.class as usize].remove_charge(charge.cost)
+                self.classes[charge.index].remove_charge(charge.cost)
             }
             CallState::Sent { charge: None, .. } => {}
         }
@@ -326,9 +351,10 @@ impl<T> CallQueue<T> {
         for call in self.calls.values_mut() {
             if let CallState::Sent { time, charge } = &mut call.state
                 && self.credit.is_held_by_store(&self.tuning, *time, now)
-                && let Some(charge) = charge.take_if(|it| it.class != CreditClass::Bulk)
+                && let Some(charge) =
+                    charge.take_if(|it| QUEUE_CLASSES[it.index] != CreditClass::Bulk)
             {
-                self.classes[charge.class as usize].remove_charge(charge.cost);
+                self.classes[charge.index].remove_charge(charge.cost);
             }
         }
         (expired_calls, next_deadline)

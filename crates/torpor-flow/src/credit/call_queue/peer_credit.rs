@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use torpor_proto::MonotonicTime;
 
-use crate::{Cost, Credit, CreditTuning};
+use crate::{Cost, Credit, CreditClass, CreditTuning};
 
 /// A store that is silent for this many timeout extensions has failed, whatever it reported before.
 const MAX_SILENT_EXTENSIONS: u32 = 4;
@@ -27,8 +27,8 @@ pub struct PeerCredit {
 
 impl PeerCredit {
     #[inline]
-    pub fn get_limit(&self, tuning: &CreditTuning, class_index: usize) -> Cost {
-        self.credit.limits[class_index].map_or(tuning.max_limit, |it| it.min(tuning.max_limit))
+    pub fn get_limit(&self, tuning: &CreditTuning, class: CreditClass) -> Cost {
+        self.credit.limits[class as usize].map_or(tuning.max_limit, |it| it.min(tuning.max_limit))
     }
 
     pub fn get_queue_delay(&self) -> Duration {

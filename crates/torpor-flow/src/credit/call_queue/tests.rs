@@ -2,7 +2,6 @@ use torpor_proto::read::ReserveRequest;
 use torpor_proto::txn::TxnIdentity;
 
 use super::*;
-use crate::Cost;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -128,6 +127,14 @@ fn holder_of_keys_overtakes_the_requests_that_may_wait_for_it() {
     for (key, holds_other_keys) in [("a", false), ("b", false), ("c", true)] {
         connection.start_reservation(key, holds_other_keys);
     }
+    assert_eq!(connection.sent_ids, [0, 2]);
+}
+
+#[test]
+fn reservations_leave_other_writes_their_credit() {
+    let mut connection = TestConnection::with_limit(1);
+    ["a", "b"].into_iter().for_each(|key| connection.start_reservation(key, false));
+    connection.start_call("put", RegionOperation::Commit(Box::default()));
     assert_eq!(connection.sent_ids, [0, 2]);
 }
 
