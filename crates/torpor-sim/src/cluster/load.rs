@@ -41,7 +41,8 @@ impl LoadKind {
     /// Returns a number of requests per second that is several times what the stores can serve.
     fn get_overload_rate(self) -> u32 {
         match self {
-            Self::Get | Self::Put => 3000,
+            Self::Get => 5000,
+            Self::Put => 3000,
             Self::Scan | Self::CrossRegionPut => 1000,
             Self::WidePut | Self::LargePut => 400,
         }
