@@ -17,7 +17,7 @@ A store [states](../../crates/torpor-flow/src/credit/issuer.rs) its queue delay 
 | They wait over 5 ms, and clients of both priorities are active | The credit of those of low priority falls |
 | The store reports over 40 ms | The client waits longer before it takes the store for silent, and uses no proxy for it |
 | A store refuses a request | The router [infers a credit](../../crates/torpor-flow/src/throttle.rs) for that client, class and store. This also covers gateways and coordinators |
-| A request waits | It gets `overloaded` shortly before its deadline, or after 1 s in a [lasting overload](../../crates/torpor-flow/src/backlog.rs) |
+| A request waits | It gets `overloaded` shortly before its deadline, or after 200 ms and two queue delays in a [lasting overload](../../crates/torpor-flow/src/backlog.rs) |
 
 ## Admission
 

@@ -23,8 +23,8 @@ enum State {
         /// The cost that left in a second of the previous interval, if the queue grew in it.
         insufficient_rate: Option<f64>,
     },
-    /// Lasts until the queue is empty.
-    Overloaded,
+    /// Lasts while requests are refused, also if the queue is briefly empty.
+    Overloaded { refusal_time: MonotonicTime },
 }
 
 #[derive(Clone, Copy)]
@@ -44,6 +44,7 @@ impl Interval {
 pub struct Backlog {
     state: State,
     waiting_cost: u64,
+    arrival_time: MonotonicTime,
 }
 
 impl Backlog {
@@ -51,7 +52,15 @@ impl Backlog {
     /// other half to drain. So a burst that the store can serve within one timeout is none.
     pub fn add_request(&mut self, cost: Cost, timeout: Duration, now: MonotonicTime) {
         self.waiting_cost += cost.0;
-        if matches!(self.state, State::Empty) {
+        self.arrival_time = now;
+        let is_new = match self.state {
+            State::Empty => true,
+            State::Waiting { .. } => false,
+            State::Overloaded { refusal_time } => {
+                now - refusal_time > CreditTuning::default().get_memory_duration()
+            }
+        };
+        if is_new {
             self.state = State::Waiting {
                 start_time: now,
                 interval: Interval::new(now),
@@ -73,14 +82,15 @@ impl Backlog {
             && insufficient_rate
                 .is_some_and(|rate| self.waiting_cost as f64 > rate * (timeout / 2).as_secs_f64())
         {
-            self.state = State::Overloaded;
+            self.state = State::Overloaded { refusal_time: now };
         }
     }
 
     pub fn remove_request(&mut self, cost: Cost, is_sent: bool) {
         self.waiting_cost -= cost.0;
         match &mut self.state {
-            _ if self.waiting_cost == 0 => self.state = State::Empty,
+            State::Overloaded { refusal_time } if !is_sent => *refusal_time = self.arrival_time,
+            State::Waiting { .. } if self.waiting_cost == 0 => self.state = State::Empty,
             State::Waiting { interval, .. } if is_sent => interval.sent_cost += cost.0,
             _ => {}
         }
@@ -96,7 +106,7 @@ impl Backlog {
     ) -> Duration {
         let max_wait = timeout - CreditTuning::compute_refusal_margin(timeout, queue_delay);
         match self.state {
-            State::Overloaded => max_wait.min(tuning.get_overload_wait() + queue_delay),
+            State::Overloaded { .. } => max_wait.min(tuning.compute_overload_wait(queue_delay)),
             State::Empty | State::Waiting { .. } => max_wait,
         }
     }
@@ -125,6 +135,22 @@ mod tests {
     fn burst_and_closed_loop_wait_until_their_deadlines() {
         assert_eq!(find_overload_ms(|time_ms| if time_ms < 4900 { 150 } else { 0 }), None);
         assert_eq!(find_overload_ms(|time_ms| if time_ms == 0 { 80_000 } else { 10 }), None);
+    }
+
+    #[test]
+    fn overload_outlasts_an_empty_queue_but_not_its_refusals() {
+        let mut backlog = Backlog::default();
+        (0..=6000).for_each(|time_ms| {
+            backlog.add_request(Cost(1), TIMEOUT, MonotonicTime(time_ms * 1000))
+        });
+        backlog.remove_request(Cost(6001), false);
+        let is_overloaded = [7000, 8001].map(|time_ms| {
+            backlog.add_request(Cost(1), TIMEOUT, MonotonicTime(time_ms * 1000));
+            backlog.remove_request(Cost(1), true);
+            backlog.compute_max_wait(&CreditTuning::default(), TIMEOUT, Duration::ZERO)
+                < TIMEOUT / 2
+        });
+        assert_eq!(is_overloaded, [true, false]);
     }
 
     #[test]

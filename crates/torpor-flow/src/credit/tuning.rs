@@ -70,9 +70,9 @@ impl CreditTuning {
         5 * self.period + queue_delay
     }
 
-    /// Returns for how long a request waits in a lasting overload.
-    pub(crate) fn get_overload_wait(&self) -> Duration {
-        10 * self.period
+    /// Returns for how long a request waits in a lasting overload. That fills the next message.
+    pub(crate) fn compute_overload_wait(&self, queue_delay: Duration) -> Duration {
+        2 * (self.period + queue_delay)
     }
 
     /// Returns how long before its deadline a waiting request is refused.
