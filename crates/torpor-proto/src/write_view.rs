@@ -135,6 +135,30 @@ fn take_value<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     Some(value)
 }
 
+/// Is [`take_value`] for a byte string. The library's own decoding of a length is not inlined.
+#[inline]
+fn take_slice<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (length, remainder) = match **bytes {
+        [low @ ..0x80, ref remainder @ ..] => (usize::from(low), remainder),
+        [low, high @ ..0x80, ref remainder @ ..] => {
+            (usize::from(low & 0x7f) | usize::from(high) << 7, remainder)
+        }
+        _ => return take_value(bytes),
+    };
+    let (slice, remainder) = remainder.split_at_checked(length)?;
+    *bytes = remainder;
+    Some(slice)
+}
+
+/// Is [`take_value`] for a mutation, which each replica reads about six times.
+#[inline]
+fn take_mutation<'a>(bytes: &mut &'a [u8]) -> Option<MutationView<'a>> {
+    const PUT_TAG: u8 = 0;
+    let [PUT_TAG, remainder @ ..] = *bytes else { return take_value(bytes) };
+    *bytes = remainder;
+    Some(MutationView::Put { key: take_slice(bytes)?, value: take_slice(bytes)? })
+}
+
 /// A one-region transaction with few mutations, inside its log entry: a [`CommittedWrite`] without old values, then
 /// `first_try_ms` and the [`ContentHash`]. It stands for its retry record too.
 #[derive(Clone, Debug)]
@@ -160,7 +184,7 @@ impl EncodedCommit {
         }
         let mutations_offset = (data.len() - bytes.len()).try_into().ok()?;
         for _ in 0..mutation_count {
-            take_value::<MutationView>(bytes)?;
+            take_mutation(bytes)?;
         }
         let old_value_count: usize = take_value(bytes)?;
         let trailer_offset = (data.len() - bytes.len()).try_into().ok()?;
@@ -192,8 +216,9 @@ impl EncodedCommit {
 
     pub fn get_retry_record(&self) -> RetryRecordView<'_> {
         let (first_try_ms, content_hash) = self.decode_at(self.trailer_offset as usize);
+        let first_mutation = WriteView::Encoded(self).list_mutations().next();
         RetryRecordView {
-            anchor_key: self.decode_at::<MutationView>(self.mutations_offset.into()).key(),
+            anchor_key: first_mutation.expect("the write has a mutation").key(),
             id: self.decode_at(self.header_offset.into()),
             first_try_ms,
             recorded_ts: self.commit_ts,
@@ -251,7 +276,7 @@ impl<'a> WriteView<'a> {
             Self::Decoded(_) => &[],
         };
         (0..self.count_mutations()).map(move |index| match self {
-            Self::Encoded(_) => take_value(&mut bytes).expect("the encoding was checked"),
+            Self::Encoded(_) => take_mutation(&mut bytes).expect("the encoding was checked"),
             Self::Decoded(write) => (&write.mutations[index]).into(),
         })
     }
@@ -308,6 +333,16 @@ mod tests {
         let expected = RetryRecord { key, recorded_ts: write.commit_ts, outcome };
         assert!(commit.get_retry_record().has_key(&expected.key));
         assert_eq!(commit.get_retry_record().into_record(), expected);
+    }
+
+    #[test]
+    fn puts_of_every_length_encoding_are_read_in_place() {
+        for length in [0, 1, 127, 128, 129, 16_383, 16_384, 1 << 21] {
+            let (key, value) = (vec![0x80; length.min(300)].into(), vec![0xff; length].into());
+            let write = create_write(vec![Mutation::Put { key, value }]);
+            let commit = EncodedCommit::parse(&encode_entry(&write), PREFIX.len()).unwrap();
+            assert!(commit.decode_write() == write, "length {length}");
+        }
     }
 
     #[test]

@@ -75,9 +75,9 @@ impl RaftGroup {
         self.log.prefetch_entries();
     }
 
-    /// Follows [`Self::prefetch`], and loads the data of the next entry to apply.
-    pub fn prefetch_unapplied_entry(&self) {
-        self.log.prefetch_unapplied_entry();
+    /// Follows [`Self::prefetch`], and loads the data of the next entries to apply.
+    pub fn prefetch_unapplied_entries(&self) {
+        self.log.prefetch_unapplied_entries();
     }
 
     pub fn get_hard_state(&self) -> HardState {

@@ -11,6 +11,8 @@ use crate::{AppliedEntries, DurableState};
 
 /// An append ends with the entry that reaches this size.
 const MAX_APPEND_BYTES: usize = 1 << 20;
+/// How far the prefetches run ahead of the applied entry.
+const PREFETCHED_ENTRY_COUNT: usize = 2;
 
 /// Returns the number of the first `entries` that reach `byte_limit`, or of all of them.
 fn count_entries<'a>(entries: impl Iterator<Item = &'a Entry>, byte_limit: usize) -> usize {
@@ -81,18 +83,22 @@ impl Log {
 
     pub fn prefetch_entries(&self) {
         cpu_cache::prefetch_ends(&self.entries);
-        self.find_unapplied_entry().into_iter().for_each(cpu_cache::prefetch);
+        self.find_unapplied_entry(0).into_iter().for_each(cpu_cache::prefetch);
     }
 
-    pub fn prefetch_unapplied_entry(&self) {
-        if let Some(entry) = self.find_unapplied_entry() {
+    pub fn prefetch_unapplied_entries(&self) {
+        (0..PREFETCHED_ENTRY_COUNT).for_each(|offset| self.prefetch_unapplied_entry(offset));
+    }
+
+    fn prefetch_unapplied_entry(&self, offset: usize) {
+        if let Some(entry) = self.find_unapplied_entry(offset) {
             entry.data.prefetch_start();
             cpu_cache::prefetch(&*entry.data);
         }
     }
 
-    fn find_unapplied_entry(&self) -> Option<&Entry> {
-        self.entries.get(self.applied.index.0.checked_sub(self.base.index.0)? as usize)
+    fn find_unapplied_entry(&self, offset: usize) -> Option<&Entry> {
+        self.entries.get(self.applied.index.0.checked_sub(self.base.index.0)? as usize + offset)
     }
 
     /// Returns the position before the first entry, in memory or stored.
@@ -278,6 +284,7 @@ impl Log {
     pub fn take_committed_entry(&mut self) -> Option<(LogIndex, Entry)> {
         let index = Some(self.applied.index.next()).filter(|index| *index <= self.commit)?;
         assert!(index < self.unwritten_index, "entry {index} is not yet written");
+        self.prefetch_unapplied_entry(PREFETCHED_ENTRY_COUNT);
         let entry = self.get_entry(index).clone();
         self.applied = LogPosition { index, term: entry.term };
         Some((index, entry))

@@ -48,7 +48,7 @@ impl Selection {
         region_range: &KeyRange,
         live_feed_count: usize,
     ) -> Vec<Arc<CommittedWrite>> {
-        writes.clone().for_each(SharedWrite::prefetch);
+        writes.clone().for_each(SharedWrite::prefetch_encoding);
         let decode_write = |write: &SharedWrite| match live_feed_count {
             0 | 1 => write.decode_once(),
             _ => Arc::clone(write.get_decoded()),

@@ -73,6 +73,12 @@ impl SharedWrite {
         self.decoded.get().into_iter().for_each(|write| cpu_cache::prefetch(&**write));
     }
 
+    /// Precedes the decoding of the write.
+    pub fn prefetch_encoding(&self) {
+        self.prefetch();
+        self.encoded.iter().for_each(EncodedCommit::prefetch_content);
+    }
+
     /// Follows [`Self::prefetch`].
     pub fn prefetch_mutations(&self) {
         self.decoded.get().into_iter().for_each(|write| cpu_cache::prefetch(&*write.mutations));

@@ -66,7 +66,7 @@ impl Worker {
         }
         awake_replicas.retain(|(_, depth)| *depth >= PrefetchDepth::Queues);
         for (awake, _) in &awake_replicas {
-            awake.group.prefetch_unapplied_entry();
+            awake.group.prefetch_unapplied_entries();
             awake.pipeline.iter().for_each(|pipeline| pipeline.prefetch());
         }
         awake_replicas.retain(|(_, depth)| *depth == PrefetchDepth::Proposal);
