@@ -28,6 +28,7 @@ struct UnsyncedRecord {
 
 /// A larger record does not enlarge the buffer of the next one.
 const MAX_EXPECTED_BYTES: usize = 1 << 20;
+const MARGIN_BYTES: usize = 256;
 
 /// Builds the encoding of a `Vec<LogItem>`, which is its length and then its elements. An item is encoded when it is
 /// added, while its entries are in the CPU's cache.
@@ -42,10 +43,16 @@ pub(crate) struct RecordBuilder {
 
 impl RecordBuilder {
     pub fn push(&mut self, item: LogItem) {
+        // Without the margin, the first byte after a large entry would copy the buffer.
+        let mut byte_count = MARGIN_BYTES;
+        if let LogItem::Append { append, .. } = &item {
+            byte_count += append.entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+        }
         if self.is_empty() {
-            self.bytes.reserve_exact(self.expected_bytes);
+            self.bytes.reserve_exact(self.expected_bytes.max(byte_count + byte_count / 8));
             self.bytes.push(0);
         }
+        self.bytes.reserve(byte_count);
         codec::encode_into(&item, &mut self.bytes);
         self.item_count += 1;
     }
