@@ -448,5 +448,8 @@ fn late_append_of_a_forgotten_term_replaces_no_acknowledged_write() {
     script.cut_power(successor);
     script.repair(cut);
     script.advance(MAX_LAG);
-    assert_eq!(script.read_value(leader, Freshness::default()).unwrap(), "second");
+    // The engine of `leader` may have kept the version of an entry that its log has lost.
+    for store in [leader, voter] {
+        assert_eq!(script.read_value(store, Freshness::default()).unwrap(), "second");
+    }
 }
