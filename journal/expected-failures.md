@@ -5,7 +5,6 @@ rows without one, and this table is the result. A name with a slash is a script 
 
 | Known issue | Expected failure |
 | --- | --- |
-| A checkpoint of 0.3.0 names no feed | `feeds/nameless_checkpoint_of_replaced_consumer_is_accepted` |
 | A twin's checkpoint before the finalization | `feeds/feed_of_old_release_accepts_checkpoint_of_twin` |
 | A snapshot of a store's last moments | `region_keeps_a_majority_if_both_peers_saw_a_lost_stamp` |
 | A member is restored twice | `placement_service_keeps_a_majority_if_one_member_is_restored_twice` |

@@ -35,7 +35,8 @@ acknowledges. The checkpoint of consumer 1 and the stored state are the same, bu
 | Require the chain of totals | Twins with one start have the same chain, and 0.3.0 starts a new one at some restarts, so it refuses valid checkpoints too |
 | Refuse a checkpoint from long after its session was replaced | A recovery can move the stored session back, and the limit would depend on clocks |
 
-`feeds/nameless_checkpoint_of_replaced_consumer_is_accepted` is expected to fail.
+So 0.5.0 takes every such checkpoint for another feed's, and has deleted the search for its issuer. A consumer that has stored no checkpoint since 0.3.0, and is ahead of its acknowledgement, needs one `feed seek`, which the
+error names. Accepting the latest session would still be wrong for two consumers that have shared a `request_ts`. `feeds/nameless_checkpoint_of_replaced_consumer_is_accepted` tests this.
 
 **Cost.** A checkpoint has 12 more characters. A start from the stored position makes one more request, in parallel with another. If the consumer skips origins, and
 every node has restarted since its checkpoint, a node or a client of 0.3.0 cannot verify it for an acknowledgement or a seek, and refuses it.

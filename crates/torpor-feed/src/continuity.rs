@@ -1,17 +1,15 @@
 //! Refuses a checkpoint from which the consumer of a named feed would skip what that feed owes.
 //!
 //! A checkpoint has a hash of its feed's name, and its session tells that feed from an earlier one of the
-//! name. Its digest has a hash of the keys and the shard. Only those and the session identify the feed of
-//! a checkpoint of release 0.3.0.
+//! name. Its digest has a hash of the keys and the shard. A checkpoint of release 0.3.0 has no name, so it
+//! counts as another feed's.
 
 use std::time::Duration;
 
 use torpor_proto::feed::{FeedFilter, Shard, SubscriptionOwner};
-use torpor_proto::named_feed::{
-    FeedPosition, FeedPurpose, FeedRequest, FeedResponse, NamedFeed, ShardState,
-};
+use torpor_proto::named_feed::{FeedPosition, FeedPurpose, FeedRequest, FeedResponse, NamedFeed};
 use torpor_proto::timeline::HistoryPosition;
-use torpor_proto::{Error, KeyRange, MonotonicTime, Timestamp};
+use torpor_proto::{Error, KeyRange, Timestamp};
 use torpor_routing::Network;
 
 use super::change_digest::hash_selection;
@@ -66,11 +64,9 @@ impl Checkpoint {
         self.get_digest().map(|it| it.from_ts).into_iter().chain(session).min()
     }
 
-    /// Returns whether a create or a seek has moved `state` to an earlier timestamp, which this checkpoint's
-    /// consumer has passed.
-    fn may_precede_successor(&self, state: &ShardState) -> bool {
-        let stored_ts = state.acknowledged.timestamp;
-        stored_ts < state.seek_ts && self.find_covered_ts().is_some_and(|it| it <= stored_ts)
+    /// Returns whether it is provably from a feed with this name.
+    pub(crate) fn has_feed_name(&self, name: &str) -> bool {
+        self.feed_name_hash.is_some() && self.matches_feed_name(name)
     }
 
     /// Returns false if it is from an unnamed feed, or from one with another name.
@@ -130,7 +126,7 @@ fn check_continuity(
     let position = FeedPosition { timestamp: start_ts, scan_key: checkpoint.scan_key.clone() };
     let is_continuous = if has_same_keys && checkpoint.get_shard() == shard {
         // What the consumer of another feed has received, this one's has not.
-        let has_same_name = checkpoint.matches_feed_name(&feed.name);
+        let has_same_name = checkpoint.has_feed_name(&feed.name);
         has_same_name && is_own_session
             || match stored.scan_key {
                 // Only a scan of the same snapshot has delivered its rows.
@@ -148,7 +144,7 @@ fn check_continuity(
         return Ok(());
     }
     Err(Error::InvalidArgument(format!(
-        "the checkpoint, at {timestamp}, is from another or a dropped feed, so shard {index} of feed \
+        "the checkpoint, at {timestamp}, is from another or a dropped feed or from release 0.3.0, so shard {index} of feed \
          {0:?} would skip rows or changes from its stored position at {1}; if the consumer already \
          has them, first run `torpor feed seek {0} --shard {index} --to CHECKPOINT`, and otherwise start \
          without the checkpoint",
@@ -184,50 +180,19 @@ impl<N: Network> FeedClient<'_, N> {
         readable_ranges: Option<Vec<KeyRange>>,
         timeout: Duration,
     ) -> Result<(), Error> {
-        let deadline = self.router.compute_deadline(timeout);
         let feed = self.fetch_feed_state(&named.name, readable_ranges.clone(), timeout).await?;
         // The attachment checks the rights of a consumer.
         let Some(feed) = feed else { return Ok(()) };
-        let check_checkpoint =
-            |it: &Checkpoint| check_continuity(&feed, named.shard_index, it, start_ts, filter);
-        let index = named.shard_index.unwrap_or(0);
-        let Err(refusal) = check_checkpoint(checkpoint) else {
-            let name = self.find_other_issuer(&feed, index, checkpoint, deadline).await?;
-            return name.map_or(Ok(()), |name| {
-                let feed_name_hash = Some(hash_feed_name(&name));
-                check_checkpoint(&Checkpoint { feed_name_hash, ..checkpoint.clone() })
-            });
+        let Err(refusal) = check_continuity(&feed, named.shard_index, checkpoint, start_ts, filter)
+        else {
+            return Ok(());
         };
+        let index = named.shard_index.unwrap_or(0);
         let start = (checkpoint, start_ts);
         self.is_chained_to_stored(&feed, index, start, filter, readable_ranges, timeout)
             .await?
             .then_some(())
             .ok_or(refusal)
-    }
-
-    /// Returns the name of the feed whose latest consumer has received `checkpoint`, if that has no name, and
-    /// if `feed` cannot be that one's successor.
-    async fn find_other_issuer(
-        self,
-        feed: &NamedFeed,
-        shard_index: u32,
-        checkpoint: &Checkpoint,
-        deadline: MonotonicTime,
-    ) -> Result<Option<String>, Error> {
-        let (Some(consumer), None, Some(state)) =
-            (checkpoint.consumer, checkpoint.feed_name_hash, feed.shards.get(shard_index as usize))
-        else {
-            return Ok(None);
-        };
-        if consumer.session == state.session || checkpoint.may_precede_successor(state) {
-            return Ok(None);
-        }
-        let feeds = match self.list_feeds(deadline - self.router.get_network().now()).await {
-            Err(Error::PermissionDenied(_)) => return Ok(None),
-            result => result?,
-        };
-        let is_issuer = |it: &NamedFeed| it.shards.iter().any(|it| it.session == consumer.session);
-        Ok(feeds.into_iter().find(is_issuer).map(|it| it.name))
     }
 
     /// Returns whether a create or a seek has stored an earlier checkpoint of the same consumers, which have
@@ -249,6 +214,8 @@ impl<N: Network> FeedClient<'_, N> {
         let is_from_source = checkpoint.cluster != self.router.get_topology().cluster;
         let Some(digest) = checkpoint.get_digest().filter(|_| {
             checkpoint.get_shard() == feed.definition.get_shard(shard_index)
+                // Without a name, it could be from a twin that was created at the same checkpoint.
+                && checkpoint.consumer.is_some() == checkpoint.feed_name_hash.is_some()
                 && state.acknowledged.scan_key.is_none()
                 // A shard that has acknowledged a later position has consumers of its own.
                 && stored_ts < state.seek_ts.min(start_ts)
@@ -293,7 +260,7 @@ impl<N: Network> FeedClient<'_, N> {
 #[cfg(test)]
 mod tests {
     use torpor_proto::feed::ShardBy;
-    use torpor_proto::named_feed::{ConsumerId, FeedDefinition, RestoredFeed};
+    use torpor_proto::named_feed::{ConsumerId, FeedDefinition, RestoredFeed, ShardState};
     use torpor_proto::timeline::TimelineId;
     use torpor_proto::{ClusterId, Key};
 
@@ -320,6 +287,7 @@ mod tests {
         let selection_hash = hash_selection(&[KeyRange::from_prefix(b"a")], &FeedFilter::default());
         Checkpoint {
             consumer: Some(ConsumerId { shard: Shard::ALL, session: Timestamp(session) }),
+            feed_name_hash: Some(hash_feed_name("f")),
             digest: Some(ChangeDigest::new(Timestamp(timestamp), Timestamp::ZERO, selection_hash)),
             ..Checkpoint::new(ClusterId(1), Timestamp(timestamp))
         }
@@ -363,10 +331,14 @@ mod tests {
     fn checkpoint_of_a_feed_with_another_name_passes_no_stored_position() {
         // The consumers have started before the feed's creation, and between that and its latest consumer.
         for session in [50, 150] {
-            for (name, timestamp, expected) in
-                [("f", 300, true), ("g", 300, false), ("g", 100, true)]
-            {
-                let feed_name_hash = Some(hash_feed_name(name));
+            for (name, timestamp, expected) in [
+                (Some("f"), 300, true),
+                (Some("g"), 300, false),
+                (Some("g"), 100, true),
+                (None, 300, false),
+                (None, 100, true),
+            ] {
+                let feed_name_hash = name.map(hash_feed_name);
                 let checkpoint =
                     Checkpoint { feed_name_hash, ..create_checkpoint(session, timestamp) };
                 let (feed, filter) = (create_feed("a", 100, false), FeedFilter::default());

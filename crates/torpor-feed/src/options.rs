@@ -236,7 +236,7 @@ impl<N: Network> FeedClient<'_, N> {
                     .consumer
                     .is_some_and(|it| Some(it.session) == options.resumed_session);
                 if let Some(named) = &options.named
-                    && !(is_resumed && checkpoint.matches_feed_name(&named.name))
+                    && !(is_resumed && checkpoint.has_feed_name(&named.name))
                     && let FeedStart::Checkpoint(original) = &original_start
                 {
                     let (start_ts, ranges) = (checkpoint.timestamp, readable_ranges.clone());

@@ -13,6 +13,7 @@ with Cluster(3, 1, OPTIONS) as cluster:
     start = consume_feed(cluster, "first")
     if "--control" not in sys.argv:
         start = remove_feed_name(start)
+    cluster.run_command("feed", "ack", "first", start)
     cluster.run_command("feed", "create", "second", "--from", start)
     checkpoint = consume_feed(cluster, "first", "--from", start)
     is_accepted = consume_feed(cluster, "second", "--from", checkpoint) is not None
