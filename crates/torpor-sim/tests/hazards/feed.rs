@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use torpor_feed::FeedClient;
 use torpor_proto::{NodeId, RegionId, Timestamp};
-use torpor_sim::{ClusterConfig, ConsumerOptions, FeedProgress, NodeSet, get_key};
+use torpor_sim::{ClusterConfig, ConsumerOptions, Fault, FeedProgress, Links, NodeSet, get_key};
 
 use crate::fixture::*;
 
@@ -236,4 +236,25 @@ fn copy_of_a_refused_create_stays_refused_after_a_failover() {
     let leader = script.get_placement_leader().unwrap();
     script.cut_power(leader);
     assert!(create_feed(script, refused_index).is_err(), "the copy has created the feed");
+}
+
+/// At one frame of 512 KiB in each round trip, the backlog would need 48 of them.
+#[test]
+fn distant_consumer_reads_history_in_few_round_trips() {
+    let script = &mut Script::new(create_config(3, 1));
+    let options = create_resuming_options(script.fetch_timestamp(), true);
+    let (value, mut last_ts) = (&*"v".repeat(30_000).leak(), Timestamp::ZERO);
+    for index in 0..80 {
+        let keys = Vec::from_iter((0..10).map(|offset| get_key(REGION, 10 * index + offset)));
+        let commit = script.start_commit(&keys, value);
+        last_ts = script.wait_for_commit(commit);
+    }
+    script.advance(15 * SECOND);
+    let (client, stores) = (script.consumer, script.get_stores());
+    script.inject(Fault::DelayLinks(Links::between(client, stores), 50 * MILLISECOND));
+    let initial_count = script.get_count("feed_catch_up_batches");
+    script.start_consumer(client, options.clone());
+    wait_for_checkpoint(script, &options, last_ts);
+    let frame_count = script.get_count("feed_catch_up_batches") - initial_count;
+    assert!((1..24).contains(&frame_count), "the history has taken {frame_count} frames");
 }

@@ -14,9 +14,6 @@ use torpor_engine::{ChangePage, Engine, MAX_CHANGE_PAGE_STEPS};
 
 /// The most regions in one task, so that a frame is not delayed by many small reads.
 pub(super) const MAX_CATCH_UP_REGIONS: usize = 1024;
-/// The most bytes of one task of a feed that is not live. A get from disk takes about 10 µs, or much
-/// more on a busy store, and a consumer that waits 500 ms for a frame asks the other replicas too.
-const MAX_CATCH_UP_BYTES: usize = 512 << 10;
 /// A larger value is still one get, so its other bytes count only against the frame's limit.
 const MAX_COUNTED_MUTATION_BYTES: usize = 32 << 10;
 
@@ -40,6 +37,8 @@ pub(crate) struct CatchUp {
     pub(super) selection: Arc<Selection>,
     pub(super) intervals: Vec<Interval>,
     pub(super) byte_limit: usize,
+    /// Bounds the time of the task. Unlike `byte_limit`, it counts only a part of a large value.
+    pub(super) max_read_bytes: usize,
     pub is_live: bool,
     pub(super) old_value_cache: Option<Arc<OldValueCache>>,
     pub(super) write_interner: Arc<WriteInterner<CommittedWrite>>,
@@ -71,10 +70,7 @@ impl CatchUp {
             engine,
             selection: &self.selection,
             old_value_cache: self.old_value_cache.as_deref(),
-            remaining_bytes: match self.is_live {
-                true => self.byte_limit,
-                false => self.byte_limit.min(MAX_CATCH_UP_BYTES),
-            },
+            remaining_bytes: self.byte_limit.min(self.max_read_bytes),
             incomplete_commits: &mut result.incomplete_commits,
         };
         let mut step_count = 0;
@@ -219,6 +215,7 @@ mod tests {
             selection,
             intervals,
             byte_limit,
+            max_read_bytes: usize::MAX,
             is_live: false,
             old_value_cache: None,
             write_interner: Arc::default(),

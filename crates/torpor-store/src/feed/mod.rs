@@ -6,6 +6,7 @@ mod catch_up;
 mod cursors;
 mod groups;
 mod history_size;
+mod history_window;
 mod old_values;
 mod poll_queue;
 mod recent_writes;
@@ -19,7 +20,9 @@ use std::time::Duration;
 
 use torpor_flow::WriteInterner;
 use torpor_proto::check::Health;
-use torpor_proto::feed::{FeedPoll, MAX_UNCOUNTED_RANGE_BYTES, SubscriptionId, SubscriptionOwner};
+use torpor_proto::feed::{
+    FeedPoll, MAX_FRAME_WRITE_BYTES, MAX_UNCOUNTED_RANGE_BYTES, SubscriptionId, SubscriptionOwner,
+};
 use torpor_proto::named_feed::{MAX_FEEDS, MAX_SHARDS};
 use torpor_proto::request::Response;
 use torpor_proto::txn::CommittedWrite;
@@ -46,6 +49,8 @@ const MAX_TOTAL_RANGE_BYTES: usize = 100 << 20;
 /// This many regions that a poll adds or removes take about as long as one cursor's visit, if the
 /// additions stay pending.
 const CHANGES_PER_VISIT: usize = 4;
+/// Of all workers and feeds together, beyond which each has only the smallest window.
+const MAX_HISTORY_WINDOW_BYTES: usize = MAX_FRAME_WRITE_BYTES / 2;
 const MIN_SLOW_START_FEEDS: f32 = 12.0;
 /// A subscription that has not been polled for this long is dropped.
 const SUBSCRIPTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -67,6 +72,8 @@ pub(crate) struct Feeds {
     /// The same without the idle feeds, and with each shard counted as its share of a feed.
     live_feed_weight: f32,
     busy_feed_count: usize,
+    /// The share of one feed that reads history, as of the latest round.
+    max_history_window_bytes: usize,
     /// Exists while several subscriptions have old values.
     old_value_cache: Option<Arc<OldValueCache>>,
     write_interner: Arc<WriteInterner<CommittedWrite>>,
@@ -204,7 +211,7 @@ impl Feeds {
                     id.0, poll.sequence
                 ))
             })?;
-        subscription.record_poll(poll, now);
+        subscription.record_poll(poll, now, self.max_history_window_bytes);
         Ok(subscription)
     }
 }
@@ -349,6 +356,11 @@ impl Worker {
         self.context.feeds.drop_unpolled_subscriptions(SUBSCRIPTION_TIMEOUT, now);
         let feeds = &mut self.context.feeds;
         feeds.update_congestion(now, &self.context.env.config.tuning);
+        let history_feed_count =
+            feeds.subscriptions.values().filter(|it| it.is_reading_history()).count();
+        feeds.max_history_window_bytes = MAX_HISTORY_WINDOW_BYTES
+            / self.context.env.config.worker_count
+            / history_feed_count.max(1);
         if self.context.env.is_retry_round {
             feeds.record_round(now);
         }
@@ -382,12 +394,15 @@ impl Worker {
         }
         subscription.poll_state = PollState::AwaitingCatchUp(now);
         let (selection, is_live) = (Arc::clone(&subscription.selection), subscription.is_live);
+        let max_read_bytes =
+            if is_live { usize::MAX } else { subscription.history_window.get_bytes() };
         let job = CatchUp {
             subscription: id,
             token,
             selection,
             intervals,
             byte_limit,
+            max_read_bytes,
             is_live,
             old_value_cache: context.feeds.old_value_cache.clone(),
             write_interner: context.feeds.write_interner.clone(),

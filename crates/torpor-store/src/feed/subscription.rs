@@ -19,6 +19,7 @@ use super::additions::PendingAdditions;
 use super::catch_up::{Interval, MAX_CATCH_UP_REGIONS};
 use super::cursors::{Cursor, Cursors};
 use super::groups::{Groups, MemberEpochs};
+use super::history_window::{HistoryWindow, MIN_WINDOW_BYTES};
 use super::selection::Selection;
 use crate::io::Token;
 use crate::leader_check::{Attachment, SessionViews};
@@ -103,6 +104,7 @@ pub(super) struct Subscription {
     /// The same for `frame`.
     next_frame_from_ts: Option<Timestamp>,
     frame_factor: usize,
+    pub history_window: HistoryWindow,
     max_frame_bytes: Option<u32>,
     /// The consumer has had every change and waited for a round, and has not paused since. So any lag
     /// is due to this store, not to the consumer.
@@ -144,6 +146,7 @@ impl Subscription {
             frame_from_ts: None,
             next_frame_from_ts: None,
             frame_factor: 1,
+            history_window: HistoryWindow::default(),
             max_frame_bytes: None,
             is_live: false,
             is_busy: false,
@@ -175,7 +178,13 @@ impl Subscription {
             || self.write_time.is_some_and(|time| now - time < IDLE_TIMEOUT)
     }
 
-    pub fn record_poll(&mut self, poll: &FeedPoll, now: MonotonicTime) {
+    pub fn is_reading_history(&self) -> bool {
+        self.was_frame_full && !self.is_live
+    }
+
+    pub fn record_poll(&mut self, poll: &FeedPoll, now: MonotonicTime, max_window_bytes: usize) {
+        let previous_frame = (self.last_poll_at, self.is_reading_history());
+        self.history_window.record_poll(previous_frame, now, max_window_bytes);
         let transfer_time =
             Duration::from_micros((self.frame_bytes / TRANSFER_BYTES_PER_US) as u64);
         let is_prompt = now - self.last_poll_at <= MAX_PROMPT_POLL_DELAY + transfer_time;
@@ -245,8 +254,11 @@ impl Subscription {
         if let Some(max_bytes) = self.max_frame_bytes.filter(|_| !self.is_live) {
             return base_bytes.min(max_bytes.max(1) as usize);
         }
+        // By default, the base is four of the smallest windows.
+        let history_bytes =
+            base_bytes * (self.history_window.get_bytes() / MIN_WINDOW_BYTES / 4).max(1);
         if !self.is_live && self.exceeds_lag(MAX_RECENT_LAG) {
-            return base_bytes;
+            return history_bytes;
         }
         let factor = if self.is_live { MAX_FRAME_FACTOR } else { self.frame_factor };
         let total_bytes = (MAX_FRAME_WRITE_BYTES / source.config.worker_count).max(2 * base_bytes);
