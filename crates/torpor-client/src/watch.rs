@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::channel::mpsc as request_channel;
 use futures::{Stream, StreamExt};
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -19,6 +19,8 @@ use torpor_api::v1::torpor_client::TorporClient;
 use torpor_api::v1::watch_event::Event;
 use torpor_api::v1::{WatchEvent, WatchRequest, WatchResponse, WatchStalled};
 use torpor_proto::limits::{MAX_KEY_BYTES, MAX_RESOLVED_LAG_MS, check_limit};
+use torpor_proto::request::Request as PeerRequest;
+use torpor_routing::Network;
 use torpor_tls::create_observed_grpc_connector;
 
 use crate::watch_delay::{DelayMonitor, MAX_EVENT_DELAY};
@@ -38,12 +40,17 @@ const HTTP2_PING_TIMEOUT: Duration = Duration::from_secs(3600);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// After this many calls, the client checks whether the cluster still accepts its certificate.
 const CALLS_PER_REFRESH: usize = 3;
+/// A call in another zone looks for a store of the client's own after about this long. A store can answer pings and
+/// still fail each call, so every return doubles it.
+const MIN_RETURN_DELAY: Duration = Duration::from_secs(10);
+const MAX_RETURN_DOUBLINGS: u32 = 6;
 const PREFIXES_PER_REQUEST: usize = 1000;
 const MAX_BUFFERED_RESPONSES: usize = 16;
 
 /// A stream of the [`WatchEvent`]s of a changing set of prefixes. It ends only after an error.
 ///
-/// When its store fails, each prefix gets `Stalled`, and then `Started` with a new snapshot.
+/// When its store fails, each prefix gets `Stalled`, and then `Started` with a new snapshot. It gets
+/// `Started` again when it returns to the client's zone.
 pub struct Watch {
     prefixes: WatchedPrefixes,
     reader: EventReader,
@@ -88,6 +95,7 @@ impl Client {
             sender,
             next_deadline: next_deadline.clone(),
             is_stall_reported: false,
+            return_count: 0,
         };
         Watch {
             prefixes: WatchedPrefixes(change_sender),
@@ -121,6 +129,13 @@ struct Session {
     next_deadline: SharedDeadline,
     /// Since the latest call was opened.
     is_stall_reported: bool,
+    return_count: u32,
+}
+
+enum CallEnd {
+    Failed(Status),
+    /// The store at this address is in the client's zone, and the call's is not.
+    Replaced(String),
 }
 
 type RequestSender = request_channel::UnboundedSender<WatchRequest>;
@@ -146,6 +161,29 @@ async fn wait_for_silence(read_signal: &Notify) {
     {}
 }
 
+/// Returns the address of a store in the zone of `client`, once one answers. Returns `None` if the store at
+/// `address` is not known to be in another zone.
+async fn wait_for_nearer_store(client: Client, address: &str, delay: Duration) -> Option<String> {
+    let zone = client.config.zone.as_ref()?;
+    client
+        .get_topology()
+        .nodes
+        .iter()
+        .find(|it| it.addresses.client == address && it.zone != *zone)?;
+    loop {
+        // The clients of a zone must not read their snapshots at the same moment.
+        sleep(delay.mul_f64(rand::random_range(0.5..1.5))).await;
+        let (topology, network) = (client.get_topology(), client.get_router().get_network());
+        let stores =
+            topology.nodes.iter().filter(|it| it.role == NodeRole::Store && it.zone == *zone);
+        let store = stores.choose(&mut rand::rng())?;
+        let ping = network.call(store.id, PeerRequest::Ping, network.now() + OPEN_TIMEOUT);
+        if matches!(ping.await, Ok(Ok(_))) {
+            return Some(store.addresses.client.clone());
+        }
+    }
+}
+
 impl Session {
     async fn run_calls(mut self) {
         let error = loop {
@@ -160,7 +198,15 @@ impl Session {
     async fn call_each_store(&mut self) -> Result<(), Error> {
         for addresses in self.list_addresses().chunks(CALLS_PER_REFRESH) {
             for address in addresses {
-                let status = self.run_call(address).await;
+                let mut address = address.clone();
+                let status = loop {
+                    match self.run_call(&address).await {
+                        CallEnd::Failed(status) => break status,
+                        CallEnd::Replaced(next_address) => {
+                            (address, self.return_count) = (next_address, self.return_count + 1);
+                        }
+                    }
+                };
                 if status.code() == Code::PermissionDenied {
                     return Err(Error::PermissionDenied(status.message().into()));
                 }
@@ -178,7 +224,7 @@ impl Session {
     }
 
     /// Returns why the call has ended. A connection keeps the rights with which it was opened.
-    async fn run_call(&mut self, address: &str) -> Status {
+    async fn run_call(&mut self, address: &str) -> CallEnd {
         let credentials = self.client.config.credentials.as_ref();
         let principal_changes = credentials.map(Credentials::watch_principal);
         let principal_change = async { principal_changes?.changed().await.ok() };
@@ -186,14 +232,17 @@ impl Session {
         let call = timeout(OPEN_TIMEOUT, self.open_call(address, read_signal.clone()));
         let (requests, responses) = match call.await {
             Ok(Ok(call)) => call,
-            Ok(Err(status)) => return status,
-            Err(_) => return Status::unavailable("the store is silent"),
+            Ok(Err(status)) => return CallEnd::Failed(status),
+            Err(_) => return CallEnd::Failed(Status::unavailable("the store is silent")),
         };
         self.is_stall_reported = false;
+        let delay = MIN_RETURN_DELAY * (1 << self.return_count.min(MAX_RETURN_DOUBLINGS));
+        let nearer_store = wait_for_nearer_store(self.client.clone(), address, delay);
         tokio::select! {
             biased;
-            Some(()) = principal_change => Status::unavailable("the certificate has other rights"),
-            status = self.follow_call(&requests, responses, &read_signal) => status,
+            Some(()) = principal_change => CallEnd::Failed(Status::unavailable("the certificate has other rights")),
+            Some(address) = nearer_store => CallEnd::Replaced(address),
+            status = self.follow_call(&requests, responses, &read_signal) => CallEnd::Failed(status),
         }
     }
 
