@@ -114,6 +114,9 @@ pub enum RegionAction {
     /// For a surviving replica, which need not lead: its data in the range of `descriptor` becomes that
     /// region without a majority. The gap that ends at `gap_ts` has been recorded.
     Recover { descriptor: Box<RegionDescriptor>, gap_ts: Timestamp },
+    /// From version 7 on. For the target store of a `Move` at this epoch: its learner may take the data from the
+    /// replica that it replaces.
+    AnnounceMove,
 }
 
 /// One replica's local state. No majority has confirmed it.

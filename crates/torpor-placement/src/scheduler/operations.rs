@@ -204,6 +204,13 @@ impl Operations {
         self.outbox.entry(CommandPath { store, is_relayed: true }).or_default().push(command);
     }
 
+    /// Lets the learner at `to` copy from the outgoing replica. If this command is lost, it copies from the leader.
+    pub fn announce_move(&mut self, region: &Region, to: NodeId) {
+        let (region, epoch) = (region.record.id, region.record.epoch);
+        let commands = self.outbox.entry(CommandPath { store: to, is_relayed: false }).or_default();
+        commands.push(RegionCommand { region, epoch, action: RegionAction::AnnounceMove });
+    }
+
     /// `region` is available. So is the source of a merge.
     pub fn start(&mut self, region: &Region, action: RegionAction, context: &mut Context) {
         let counter = match &action {
@@ -218,7 +225,9 @@ impl Operations {
             }
             RegionAction::Move { .. } => Counter::MovesOrdered,
             RegionAction::PreferLeader(_) => Counter::LeaderChangesOrdered,
-            RegionAction::CancelMove => unreachable!("canceling is a part of a move's operation"),
+            RegionAction::CancelMove | RegionAction::AnnounceMove => {
+                unreachable!("it is a part of a move's operation")
+            }
             RegionAction::Recover { .. } => unreachable!("its requester repeats a recovery"),
         };
         context.counters.add(counter, 1);

@@ -1,6 +1,7 @@
 //! One run of the planners, with a bound on its duration.
 
 use torpor_proto::region::RegionAction;
+use torpor_proto::version::Version;
 
 use super::operations::apply_action;
 use super::view::View;
@@ -56,8 +57,15 @@ impl<'a, 'b> Pass<'a, 'b> {
             self.view.add_load(hot, hot.stores, -1);
             self.view.add_load(hot, final_stores, 1);
         }
-        if let RegionAction::Move { to, .. } = action {
+        if let RegionAction::Move { from, to } = action {
             self.view.add_move(region, to);
+            let source = self.scheduler.conditions.get(from);
+            if source.is_healthy
+                && !source.is_slow
+                && self.context.directory.version.active >= Version::V7
+            {
+                self.scheduler.operations.announce_move(region, to);
+            }
         }
         self.scheduler.operations.start(region, action, self.context);
         self.spend_budget(OPERATION_COST);

@@ -427,6 +427,9 @@ impl MockCluster {
     }
 
     fn handle_command(&mut self, store: NodeId, command: RegionCommand) {
+        if command.action == RegionAction::AnnounceMove {
+            return;
+        }
         self.command_count += 1;
         if let RegionAction::Split { child, .. } = command.action {
             assert_eq!(*self.split_commands.entry(child).or_insert(command.clone()), command);
@@ -445,7 +448,7 @@ impl MockCluster {
             (RegionAction::CancelMove, Some(MovePhase::Learning)) => {
                 _ = self.moves.remove(&descriptor.id)
             }
-            (_, Some(_)) | (RegionAction::CancelMove, None) => return,
+            (_, Some(_)) | (RegionAction::CancelMove | RegionAction::AnnounceMove, None) => return,
             (RegionAction::Split { key, child }, None) => {
                 return self.split_region(descriptor, key, child);
             }

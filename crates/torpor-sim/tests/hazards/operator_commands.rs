@@ -191,6 +191,27 @@ fn move_to_an_unreachable_store_always_has_a_blocker() {
     }
 }
 
+/// An operator also moves a replica because its rows are wrong, so only a drain may copy from it.
+#[test]
+fn drain_copies_within_its_zone_and_a_manual_move_from_the_leader() {
+    for (is_drain, is_source_cut) in [(true, false), (true, true), (false, false)] {
+        run_script_with_config(create_config(6, 1), |script| {
+            let (leader, [from, _]) = script.get_roles();
+            let to = script.find_spare_store(from);
+            let change = match is_drain {
+                true => ClusterChange::Drain(from),
+                false => ClusterChange::Move { key: script.key.clone(), from: Some(from), to },
+            };
+            // The move completes only if the learner does without these requests.
+            let unused_source = if is_drain && !is_source_cut { leader } else { from };
+            let hold = script.hold_messages(to, unused_source, SNAPSHOT_PULLS);
+            assert!(is_change_complete(script, change), "{is_drain}, {is_source_cut}");
+            script.repair(hold);
+            assert_eq!(script.read_value(to, torpor_routing::Freshness::Fresh), Some("old".into()));
+        });
+    }
+}
+
 #[test]
 fn slow_transfer_has_no_blocker() {
     let mut config = create_config(6, 1);

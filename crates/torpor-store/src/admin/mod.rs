@@ -159,7 +159,9 @@ impl Replica {
             RegionAction::Merge { source } => self.prepare_merge(*source, context),
             RegionAction::Move { from, to } => self.start_move(from, to, context),
             RegionAction::PreferLeader(store) => self.prefer_leader(store, context),
-            RegionAction::Recover { .. } => unreachable!("the worker replaces the replica"),
+            RegionAction::Recover { .. } | RegionAction::AnnounceMove => {
+                unreachable!("the worker handles a command that needs no leader")
+            }
         }
     }
 

@@ -181,6 +181,9 @@ impl Worker {
             }
             WorkerEvent::Decisions(answers) => self.handle_decisions(answers),
             WorkerEvent::Command(command) => match command.action {
+                RegionAction::AnnounceMove => {
+                    self.context.pulls.announce_move(command.region, command.epoch)
+                }
                 RegionAction::Recover { descriptor, gap_ts } => {
                     self.replace_lost_voters(command.region, command.epoch, *descriptor, gap_ts);
                 }

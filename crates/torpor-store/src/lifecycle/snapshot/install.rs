@@ -35,6 +35,9 @@ impl Worker {
         gc_safe_point: GcSafePoint,
         range_safe_points: Option<RangeSafePoints>,
     ) {
+        if chunk.is_none() && self.context.pulls.handle_local_refusal(region, id) {
+            return;
+        }
         let Some(Pull { offer, .. }) = self.context.pulls.finish_request(region, id) else {
             return;
         };

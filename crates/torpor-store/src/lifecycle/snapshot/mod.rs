@@ -18,6 +18,7 @@ mod export;
 mod import;
 mod import_bounds;
 mod install;
+mod local_source;
 mod lock_transfer;
 mod offer;
 mod pruning;

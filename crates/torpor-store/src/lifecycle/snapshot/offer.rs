@@ -145,6 +145,12 @@ impl Offer {
         find_source(&self.state).is_some_and(|source| find_source(&replica.state) == Some(source))
     }
 
+    /// Returns whether every replica that has applied this state exports the same versions. The exception is a
+    /// lock's later deletion: a source that lacks it takes it for collected.
+    pub(super) fn is_exported_alike(&self) -> bool {
+        self.state.locks.iter().flat_map(|it| &it.content.mutations).all(|it| !it.is_deletion())
+    }
+
     pub fn address_reply(&self, body: RegionBody) -> RegionMessage {
         let (from, to) = (self.recipient, self.source.replica);
         RegionMessage::new(self.get_region_id(), from, to, body)

@@ -9,6 +9,7 @@ use torpor_proto::{MonotonicTime, Timestamp};
 
 use super::chunk_size::ChunkSize;
 use super::import::ImportPermit;
+use super::local_source::LocalSource;
 use super::pruning::Pruning;
 use super::rate_limit::Urgency;
 use super::transfer_check::TransferCheck;
@@ -22,6 +23,7 @@ pub(super) const CHUNK_TIMEOUT_ROUNDS: u32 = 4;
 
 pub(super) struct Pull {
     pub offer: Offer,
+    pub local_source: Option<LocalSource>,
     /// `None` if the range has no rows, or `replacement` or `pruning` removes those that the source lacks.
     pub since: Option<Timestamp>,
     /// The pull creates the replica or its data, and holds its range meanwhile.
@@ -76,12 +78,15 @@ pub(super) struct ChunkRequest {
     pub probe_at: MonotonicTime,
     /// It counts in `in_flight_count`, until its source is silent.
     pub is_counted: bool,
+    /// It is for the pull's local source, and not for the source of the offer.
+    pub is_local: bool,
 }
 
 impl Pull {
     pub fn new(offer: Offer, since: Option<Timestamp>, started_at: MonotonicTime) -> Self {
         Self {
             offer,
+            local_source: None,
             since,
             is_creation: since.is_none(),
             replacement: None,
@@ -166,15 +171,13 @@ impl Pull {
                 || !env.liveness.can_replicate_to(self.offer.source.store))
     }
 
-    /// Every replica that has applied the pulled state exports the same versions, so the cursor stays
-    /// valid. The exception is a lock's later deletion: a source that lacks it takes it for collected.
+    /// The cursor stays valid at another source.
     pub fn can_continue_from(&self, offer: &Offer) -> bool {
-        let mut locked_writes = self.offer.state.locks.iter().flat_map(|it| &it.content.mutations);
         self.has_received_data()
             && offer.recipient == self.offer.recipient
             && offer.applied.index >= self.offer.applied.index
             && offer.state.descriptor.epoch == self.offer.state.descriptor.epoch
-            && locked_writes.all(|mutation| !mutation.is_deletion())
+            && self.offer.is_exported_alike()
     }
 
     /// A new source becomes a neighbor only with its first check message.

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use torpor_engine::{DeletedRowRemover, Replacement};
-use torpor_proto::message::{QueryId, RegionBody, SnapshotPull};
-use torpor_proto::{KeyRange, MonotonicTime, RegionId, Timestamp};
+use torpor_proto::message::{QueryId, RegionBody, RegionMessage, SnapshotPull};
+use torpor_proto::{Epoch, KeyRange, MonotonicTime, RegionId, Timestamp};
 
 use super::import::{ImportPermit, ImportResult, ImportedChunk};
+use super::local_source::{AnnouncedMoves, LocalSource};
 use super::pruning::Pruning;
 use super::pull::{CHUNK_TIMEOUT_ROUNDS, ChunkRequest, Pull, Replay};
 use super::transfer_check::TransferCheck;
@@ -33,11 +34,18 @@ pub(crate) struct Pulls {
     in_flight_count: usize,
     /// A request reserves a learner's chunk, and the import settles the difference.
     rate_limit: RateLimit,
+    announced_moves: AnnouncedMoves,
 }
 
 impl Pulls {
     pub fn new(rate_limit: RateLimit) -> Self {
-        Self { pulls: BTreeMap::new(), queues: Default::default(), in_flight_count: 0, rate_limit }
+        let (pulls, queues, in_flight_count, announced_moves) = Default::default();
+        Self { pulls, queues, in_flight_count, rate_limit, announced_moves }
+    }
+
+    /// The scheduler moves a replica of `region` to this store, and has no doubt about the outgoing one.
+    pub fn announce_move(&mut self, region: RegionId, epoch: Epoch) {
+        self.announced_moves.add_move(region, epoch);
     }
 
     pub fn contains(&self, region: RegionId) -> bool {
@@ -157,6 +165,7 @@ impl Pulls {
     pub(super) fn replace_offer(&mut self, offer: Offer, now: MonotonicTime) {
         let pull = self.pulls.get_mut(&offer.get_region_id()).expect("the pull was just found");
         (pull.offer, pull.started_at, pull.source_heard_at) = (offer, now, now);
+        pull.local_source = None;
     }
 
     /// No chunk of the pull is written after this call.
@@ -192,6 +201,17 @@ impl Pulls {
         Some(pull)
     }
 
+    /// Returns whether the request `id` was for the local source. Another one then replaces it.
+    pub(super) fn handle_local_refusal(&mut self, region: RegionId, id: QueryId) -> bool {
+        let pull = self.pulls.get_mut(&region);
+        let pull =
+            pull.filter(|pull| pull.request.as_ref().is_some_and(|it| it.id == id && it.is_local));
+        let Some(source) = pull.and_then(|pull| pull.local_source.as_mut()) else { return false };
+        source.record_refusal();
+        self.repeat_lost_request(region, id);
+        true
+    }
+
     pub fn repeat_lost_request(&mut self, region: RegionId, id: QueryId) {
         if self.finish_request(region, id).is_some() {
             self.get_queue(region).push_front(region);
@@ -218,6 +238,9 @@ impl Pulls {
                 return None;
             }
             let chunk_bytes = tuning.snapshot_chunk_bytes.min(MAX_LEARNER_CHUNK_BYTES);
+            if pull.local_source.is_none() {
+                pull.local_source = self.announced_moves.take_source(&pull.offer);
+            }
             pull.reserved_cost = urgency.get_cost(chunk_bytes / divisor, tuning);
             self.rate_limit.take_tokens(pull.reserved_cost);
             self.in_flight_count += 1;
@@ -235,7 +258,10 @@ impl Pulls {
             pull.first_request_at.get_or_insert(env.now);
             pull.last_request_at = env.now;
             pull.chunk_size.factor = pull.chunk_size.factor.min(max_factor);
-            pull.request = Some(ChunkRequest { id, sent_at: env.now, probe_at, is_counted: true });
+            let local_peer = pull.local_source.as_mut().and_then(LocalSource::take_peer);
+            let is_local = local_peer.is_some();
+            pull.request =
+                Some(ChunkRequest { id, sent_at: env.now, probe_at, is_counted: true, is_local });
             let (gc_safe_point, range_safe_points) =
                 super::export::get_range_points(&env.engine, offer.get_range());
             let body = RegionBody::SnapshotPull(Box::new(SnapshotPull {
@@ -250,7 +276,10 @@ impl Pulls {
                 gc_safe_point,
                 range_safe_points,
             }));
-            output.send_after_sync(offer.source.store, offer.address_reply(body));
+            let source = local_peer.unwrap_or(offer.source);
+            let message =
+                RegionMessage::new(offer.get_region_id(), offer.recipient, source.replica, body);
+            output.send_after_sync(source.store, message);
         }
     }
 
@@ -332,13 +361,19 @@ impl Pulls {
     /// Once a round: asks each source that answers whether its late chunk is lost.
     pub(super) fn probe_sources(&mut self, env: &Environment, output: &mut Output) {
         let (now, min_interval) = (env.now, env.get_rounds(PROBE_INTERVAL_ROUNDS));
-        for Pull { offer, request, source_heard_at, .. } in self.pulls.values_mut() {
+        let mut late_requests = Vec::new();
+        for (region, Pull { offer, local_source, request, source_heard_at, .. }) in &mut self.pulls
+        {
             let is_answering = env.liveness.can_replicate_to(offer.source.store);
             if is_answering {
                 *source_heard_at = now;
             }
             let Some(request) = request.as_mut().filter(|it| it.probe_at <= now) else { continue };
-            if is_answering {
+            if request.is_local {
+                // That store need not be a neighbor, so no check tells whether it runs.
+                *local_source = None;
+                late_requests.push((*region, request.id));
+            } else if is_answering {
                 request.probe_at =
                     now + min_interval.max((now - request.sent_at) / 8).min(MAX_PROBE_INTERVAL);
                 let probe = offer.address_reply(RegionBody::ChunkProbe { id: request.id });
@@ -348,6 +383,7 @@ impl Pulls {
                 self.in_flight_count -= usize::from(mem::take(&mut request.is_counted));
             }
         }
+        late_requests.into_iter().for_each(|(region, id)| self.repeat_lost_request(region, id));
     }
 
     /// Omits those that have received data for `timeout`, since a transfer can delay the checks.
