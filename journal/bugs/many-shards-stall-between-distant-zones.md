@@ -38,6 +38,18 @@ One run each unless stated, on 9 cores shared with builds (load averages of 70 t
 The proxy with one Python thread carries every link, the consumers' polls too, beside a reader thread for each consumer. In a failing run, that thread
 was runnable all the time, and got 37% of a core. The last two rows pass with no other change than a faster proxy.
 
+## The script still failed at 0.4.0
+
+It failed two of three runs, and once three consumers exited. The cause is that proxy. Five runs of 0.4.0 on a shared machine also timed an HTTP request through the proxy, which should take 100 ms:
+
+| Cores | Proxy | Slowest HTTP request | Its thread ran, and waited for a core | Worst lag | Exits |
+| --- | --- | --- | --- | --- | --- |
+| 6 | One thread | 0.13 s and 0.16 s | 12 s and 10 s; 14 s and 12 s | 0.7 s | 0 |
+| 2, with four busy loops | One thread | 1.7 s and 8.0 s | 10 s and 35 s; 9 s and 32 s | 3.6 s and 43 s | 0 and 33 |
+| The same | A process for each port | 0.14 s | | 0.7 s | 0 |
+
+The nodes used under half a core in every run. The one exit that the script printed was a timeout of a request to a member. The script now uses the processes.
+
 ## Tests
 
-`many_consumers` in the placement crate's `service` tests.
+`many_consumers` in the placement crate's `service` tests, and `stress/many_shards_stall_between_distant_zones`.
