@@ -54,3 +54,13 @@ that broker would leave an open transaction at each start, since only the commit
 - The sink needs the rights to read the topic and to use its transactional ID.
 - A killed sink's open transaction blocks `read_committed` consumers until its successor starts, or for 15 s.
 - A topic of an earlier release states no progress. After a restore, `migration.rs` still searches it. That search now counts every undated tombstone of 0.3.0 from after the backup as a loss, and cannot notice a running sink of 0.4.0.
+- The code has not shrunk: 2,198 lines instead of 2,160. The queues, the statistics and the socket tricks are gone. The reader, the checks at the start, the search of old topics and the mode without transactions have taken their space.
+
+## Measured
+
+A backlog of 400,000 changes went to librdkafka's mock brokers, in alternating runs on two cores that also ran the cluster, on a busy machine. The new binary is an incremental build.
+
+| Sink | Duration | Its CPU time |
+| --- | --- | --- |
+| 0.4.0 | 3.4, 2.6 and 2.0 s | 1.65, 1.42 and 1.07 s |
+| With transactions | 2.4, 2.7 and 1.9 s | 1.74, 1.66 and 1.43 s |
