@@ -171,11 +171,17 @@ fn register_socket_writes(registry: &Registry) -> prometheus::Result<()> {
         create_counters("torpor_socket_writes_total", "System calls that wrote to a socket.")?;
     let byte_counts =
         create_counters("torpor_socket_written_bytes_total", "Bytes written to sockets.")?;
+    let cross_zone_bytes = IntCounterVec::new(
+        Opts::new("torpor_cross_zone_bytes_total", "Bytes written to nodes of other zones."),
+        &["kind"],
+    )?;
     for writes in torpor_tls::list_socket_writes() {
         let labels = [writes.kind.into(), writes.role.into(), writes.destination.as_str()];
         write_counts.with_label_values(&labels).inc_by(writes.write_count);
         byte_counts.with_label_values(&labels).inc_by(writes.byte_count);
+        cross_zone_bytes.with_label_values(&labels[..1]).inc_by(writes.cross_zone_byte_count);
     }
+    registry.register(Box::new(cross_zone_bytes))?;
     registry.register(Box::new(write_counts))?;
     registry.register(Box::new(byte_counts))
 }

@@ -48,6 +48,12 @@ impl TopologyCache {
         self.topology.borrow().find_node(node).map(|info| info.role)
     }
 
+    /// Returns false unless both nodes are listed.
+    pub fn are_in_different_zones(&self, nodes: [NodeId; 2]) -> bool {
+        let topology = self.topology.borrow();
+        matches!(nodes.map(|node| topology.find_node(node)), [Some(a), Some(b)] if a.zone != b.zone)
+    }
+
     pub fn is_removed(&self, node: NodeId) -> bool {
         self.topology.borrow().is_removed(node)
     }

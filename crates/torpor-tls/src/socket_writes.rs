@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -63,6 +63,8 @@ pub struct SocketWrites {
     pub destination: String,
     pub write_count: u64,
     pub byte_count: u64,
+    /// The part of `byte_count` that a node wrote to nodes of other zones.
+    pub cross_zone_byte_count: u64,
 }
 
 /// Returns the socket writes of all of Torpor's connections in this process.
@@ -79,6 +81,7 @@ pub fn count_remote_writes() -> u64 {
 struct Counter {
     write_count: AtomicU64,
     byte_count: AtomicU64,
+    cross_zone_byte_count: AtomicU64,
 }
 
 struct Registry(BTreeMap<(TrafficKind, DestinationRole), BTreeMap<String, Arc<Counter>>>);
@@ -105,6 +108,7 @@ impl Registry {
                 destination: destination.clone(),
                 write_count: counter.write_count.load(Relaxed),
                 byte_count: counter.byte_count.load(Relaxed),
+                cross_zone_byte_count: counter.cross_zone_byte_count.load(Relaxed),
             })
         });
         writes.collect()
@@ -116,12 +120,17 @@ impl Registry {
 pub struct SocketLabel {
     counter: Arc<Mutex<Arc<Counter>>>,
     is_remote: bool,
+    is_cross_zone: Arc<AtomicBool>,
 }
 
 impl SocketLabel {
     pub fn set_traffic(&self, kind: TrafficKind, role: DestinationRole, destination: &str) {
         let counter = REGISTRY.lock().get_counter(kind, role, destination);
         *self.counter.lock() = counter;
+    }
+
+    pub fn set_cross_zone(&self, is_cross_zone: bool) {
+        self.is_cross_zone.store(is_cross_zone, Relaxed);
     }
 
     fn record_write(&self, write: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
@@ -132,6 +141,9 @@ impl SocketLabel {
             let counter = self.counter.lock();
             counter.write_count.fetch_add(1, Relaxed);
             counter.byte_count.fetch_add(byte_count as u64, Relaxed);
+            if self.is_cross_zone.load(Relaxed) {
+                counter.cross_zone_byte_count.fetch_add(byte_count as u64, Relaxed);
+            }
         }
         write
     }
@@ -157,7 +169,8 @@ impl CountedSocket {
         let is_remote = addresses.is_some_and(|(local, peer)| {
             local.ip() != peer.ip() && !peer.ip().to_canonical().is_loopback()
         });
-        let label = SocketLabel { counter: Arc::new(Mutex::new(counter)), is_remote };
+        let counter = Arc::new(Mutex::new(counter));
+        let label = SocketLabel { counter, is_remote, is_cross_zone: Arc::default() };
         Self { socket, label, write_time: Instant::now(), read_signal: None }
     }
 

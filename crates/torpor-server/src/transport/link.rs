@@ -338,6 +338,8 @@ impl Link {
             None => (DestinationRole::Node, String::new()),
         };
         label.set_traffic(kind, role, &destination);
+        let nodes = [self.transport.node, self.peer];
+        label.set_cross_zone(self.transport.topology.are_in_different_zones(nodes));
         role != DestinationRole::Node
     }
 

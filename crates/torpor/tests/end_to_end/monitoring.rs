@@ -90,6 +90,10 @@ async fn each_kind_of_request_is_measured() {
         let counts = lines.filter_map(|line| line.split_once(&labels)?.1.parse::<u64>().ok());
         assert!(counts.sum::<u64>() > 0, "no socket write has {labels} in {page}");
     }
+    for (kind, is_cross_zone) in [("peer_control", true), ("http", false)] {
+        let series = format!("torpor_cross_zone_bytes_total{{kind=\"{kind}\"}}");
+        assert_eq!(fetch_metric(&cluster, "store-1", &series).await > 0.0, is_cross_zone, "{kind}");
+    }
     wait_until("both roles serve the map of 4 regions", async || {
         let documents = [
             fetch_document(&cluster, "store-1").await,
