@@ -68,6 +68,9 @@ These are the shares of the samples in that run of 6.2 µs:
 
 So the get's own steps are under half of the cost. The rest follows the number of iterations, and a loop iterates as often as it can.
 
+Unary gRPC was profiled, and not changed. The simple mix took 122 µs a call on those four cores: 22% in the kernel, 14% in RocksDB, 11% in the
+store, 8% in HTTP/2, 6% in Tokio and 4% in the router. No function of Torpor had over 1%.
+
 ## Wrong guesses and findings
 
 - **That batches would gain by themselves.** They gained about 0.5 µs a get.

@@ -189,6 +189,16 @@ impl Reader<'_> {
         }
     }
 
+    /// Prefetches the first key of each read by keys among `ids`. Gets prefetch their own rows.
+    fn prefetch_lookup_rows(&self, ids: &[ReadId]) {
+        let find_key = |id: &ReadId| {
+            let Subject::Lookup(read) = &self.reads.pending.get(*id)?.subject else { return None };
+            let ReadTarget::Keys(keys) = &read.lookup.target else { return None };
+            Some(&keys.first()?[..])
+        };
+        self.env.engine.prefetch_keys(&mut ids.iter().filter_map(find_key));
+    }
+
     /// Answers from memory, or hands the read to a thread that may block.
     fn run_lookup(&mut self, LookupRead { tokens, lookup }: LookupRead) {
         self.output.counters.add(Counter::Reads, tokens.len() as u64);
@@ -310,6 +320,7 @@ impl Reader<'_> {
     pub fn run_indexed_reads(&mut self, replicas: &Replicas) {
         let mut ids = mem::take(&mut self.reads.indexed);
         for group in ids.chunks(BATCH_LENGTH) {
+            self.prefetch_lookup_rows(group);
             let mut unlocked_gets = SmallVec::<[_; BATCH_LENGTH]>::new();
             for &id in group {
                 let Some(read) = self.reads.pending.get(id) else { continue };
