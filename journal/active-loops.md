@@ -42,6 +42,8 @@ in three alternating runs of 3 or 4 s. The variants were switched in the running
   That change came after these runs, and no idle machine has measured it.
 - On four cores of a saturated machine, the final build took 320 and 445 µs against 468 and 447, with a p99 of 9 and 18 ms against 14 and 8. In the second
   run it woke as often as with all loops active, probably because a preempted loop counts as overloaded.
+- A store was paused there at 1,000 operations a second and 300,000 regions. The survivors went from one active loop to seven within a second, and the worst
+  resolved lag was 1.46, 1.34 and 1.23 s, against 1.55, 1.17 and 1.20 with an earlier build whose loops were always active.
 - The threads other than the loops take 250 of the remaining 575 µs: timestamps, the members, the log and the feed.
 - **At 100,000 a second the median read still takes 1.9 ms**, against a goal of 1.2. No number of loops, and no change of the tick, lowered it. Four loops would save a fifth of the CPU time
   there, and the rule does not choose them.
