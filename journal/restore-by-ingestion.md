@@ -18,8 +18,14 @@
 - **A replica's record is the cursor.** It is written after the replica's files, so a killed store skips exactly the complete replicas.
 - **A store reports a count of failures.** A repeated command would otherwise fail on the message of a cause that has been removed.
 
+## Results
+
+On rows of the Remora mix, a restore fell from 226 to 21 CPU-seconds per GB; see [the figures](../docs/performance.md#backups-and-repair).
+The limit was 25, and the goal of 12 is missed. The profile is flat: LZ4 has 16%, zstd 7% and SHA-256 4%.
+
 ## Not done
 
+- A measurement at 10 GB. Writing that backup did not end within the 6 minutes allowed for it.
 - Each store reads the whole log since the snapshot, so that work does not shrink with more stores. `backup --snapshot` bounds it. A job that
   sorts segments by key in the bucket would divide it.
 - A standby that follows a log.
