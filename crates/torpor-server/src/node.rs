@@ -40,7 +40,7 @@ use crate::process::Process;
 use crate::shutdown::StopMode;
 use crate::store::GetSorter;
 use crate::topology::TopologyCache;
-use crate::transport::{Frame, FrameHandler, LocalNode, Transport};
+use crate::transport::{Frame, FrameHandler, LocalNode, Transport, TransportThreads};
 
 /// The time for which a fenced node keeps its transport running, to dial the nodes that it tells.
 const FENCE_RELAY_DURATION: Duration = Duration::from_millis(500);
@@ -228,7 +228,12 @@ impl Node {
         witness.handle_log_synced(log.sync()?);
 
         let (metrics, topology) = (process.metrics.clone(), Arc::new(TopologyCache::new(topology)));
-        let (stamp, runtime) = (witness.get_stamp(), process.peer_runtime.clone());
+        let stamp = witness.get_stamp();
+        let threads = TransportThreads {
+            event_loops: process.event_loops.clone(),
+            control_runtime: process.control_runtime.clone(),
+            runtime: process.peer_runtime.clone(),
+        };
         let node = Arc::new(Self {
             membership,
             incarnation: witness.get_incarnation().counter,
@@ -241,8 +246,7 @@ impl Node {
                 stamp,
                 topology.clone(),
                 metrics.clone(),
-                runtime,
-                process.event_loops.clone(),
+                threads,
             ),
             metrics,
             topology,
@@ -557,6 +561,10 @@ fn list_member_zones(topology: &Topology) -> BTreeMap<NodeId, ZoneId> {
 impl FrameHandler for Node {
     fn create_handshake(&self, peer: NodeId) -> NodeMessage {
         NodeMessage::Witness(self.admission.lock().get_rollback_detector().create_handshake(peer))
+    }
+
+    fn is_starting(&self) -> bool {
+        self.get_core().is_none()
     }
 
     fn find_fencing_generation(&self, peer: NodeId) -> Option<u32> {

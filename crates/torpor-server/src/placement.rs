@@ -180,7 +180,7 @@ fn start_member(
     node.set_core(driver.clone());
     process.peer_runtime.spawn(driver.clone().send_handshakes_to_silent_stores());
     watch_membership(process.clone(), driver.clone(), endpoints)?;
-    process.peer_runtime.clone().spawn(async move {
+    process.control_runtime.clone().spawn(async move {
         let mut logged_leader = None;
         while !driver.state.lock().member.is_removed() {
             driver.run_member(|_, _| {});

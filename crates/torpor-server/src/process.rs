@@ -88,6 +88,8 @@ pub enum StartupPhase {
 pub struct Process {
     pub metrics: Arc<Metrics>,
     pub peer_runtime: Handle,
+    /// Reads a member's votes and timestamps. At a store it is `peer_runtime`, which reads little else.
+    pub control_runtime: Handle,
     pub client_runtime: Handle,
     /// Runs feed polls, `Feed` calls and their connections.
     pub feed_runtime: Handle,
@@ -141,11 +143,15 @@ pub fn run_node(
     let client_runtime = create_runtime("client", client, (2 * client).max(4))?;
     let feed_runtime =
         (role == NodeRole::Store).then(|| create_runtime("feed", client, 4)).transpose()?;
+    let control_runtime =
+        (role == NodeRole::Placement).then(|| create_runtime("control", peer, 1)).transpose()?;
     let result = client_runtime.block_on(async {
         let (signals, binary) = (StopSignals::register()?, std::env::current_exe()?);
         let feed_runtime = feed_runtime.as_ref().unwrap_or(&client_runtime).handle();
+        let peer_runtimes =
+            [&peer_runtime, control_runtime.as_ref().unwrap_or(&peer_runtime)].map(Runtime::handle);
         let (process, peer_listener) =
-            Process::open(options, role, peer_runtime.handle(), feed_runtime, loop_count).await?;
+            Process::open(options, role, peer_runtimes, feed_runtime, loop_count).await?;
         tokio::spawn(signals.stop_on_signal(process.clone()));
         let serve = async {
             start(&process, peer_listener).await?;
@@ -161,6 +167,7 @@ pub fn run_node(
     [peer_runtime, client_runtime]
         .into_iter()
         .chain(feed_runtime)
+        .chain(control_runtime)
         .for_each(Runtime::shutdown_background);
     if let Some(removal) = result.as_ref().err().and_then(|it| it.downcast_ref::<NodeRemoved>()) {
         fatal::stop_after_removal(removal);
@@ -180,7 +187,7 @@ impl Process {
     async fn open(
         options: &NodeOptions,
         role: NodeRole,
-        peer_runtime: &Handle,
+        [peer_runtime, control_runtime]: [&Handle; 2],
         feed_runtime: &Handle,
         loop_count: usize,
     ) -> Result<(Arc<Self>, std::net::TcpListener)> {
@@ -214,6 +221,7 @@ impl Process {
             event_loops,
             credit: Arc::default(),
             peer_runtime: peer_runtime.clone(),
+            control_runtime: control_runtime.clone(),
             client_runtime: Handle::current(),
             feed_runtime: feed_runtime.clone(),
             data_directory,

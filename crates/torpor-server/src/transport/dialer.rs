@@ -1,53 +1,111 @@
-//! Opens the connection of a link, and replaces a silent one.
+//! Opens the connections to one peer, and replaces silent ones.
 //!
 //! TCP's retransmission backoff outlasts a partition, for a connection attempt too. So attempts
-//! overlap: one starts every [`DIAL_INTERVAL`], and the first that is answered wins.
+//! overlap, and the first that is answered wins.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::sync::Notify;
+use tokio::time::{sleep_until, timeout};
+use torpor_proto::NodeId;
 use torpor_tls::is_tls_error;
 
+use super::Transport;
+use super::dial_schedule::DialSchedule;
 use super::frame::FrameError;
 use super::handshake::{self, AcceptedDial, HANDSHAKE_TIMEOUT, HandshakeError, Hello};
 use super::link::{ConnectionRank, Link};
+use crate::clock;
 use crate::metrics::Metric;
 
-const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+/// What the links of one peer share with the task that dials it.
+#[derive(Default)]
+pub struct Dialer {
+    changed: Notify,
+    connection_count: AtomicU64,
+    is_unreachable: AtomicBool,
+}
 
-pub async fn dial_until_connected(link: Arc<Link>) {
-    // Holds at most `HANDSHAKE_TIMEOUT / DIAL_INTERVAL` sockets.
-    let mut attempts = FuturesUnordered::new();
-    let mut ticks = interval(DIAL_INTERVAL);
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    if !link.continue_dialing() {
-        return;
+impl Dialer {
+    pub fn start(transport: &Arc<Transport>, peer: NodeId) -> Arc<Self> {
+        let dialer = Arc::new(Self::default());
+        transport.runtime.spawn(dialer.clone().run_dials(transport.clone(), peer));
+        dialer
     }
-    attempts.push(dial_peer(&link));
-    ticks.reset();
-    loop {
-        tokio::select! {
-            biased;
-            () = link.connected.notified() => attempts.clear(),
-            Some(result) = attempts.next() => match result {
-                Some(accepted_dial) => {
-                    attempts.clear();
-                    confirm_dial(&link, accepted_dial).await;
+
+    /// A link needs a connection.
+    pub fn request_dial(&self) {
+        self.changed.notify_one();
+    }
+
+    /// Ends the backoff.
+    pub fn record_connection(&self) {
+        self.connection_count.fetch_add(1, Relaxed);
+        self.is_unreachable.store(false, Relaxed);
+        self.changed.notify_one();
+    }
+
+    /// Returns whether a dial has failed, and the next one is not due.
+    pub fn is_unreachable(&self) -> bool {
+        self.is_unreachable.load(Relaxed)
+    }
+
+    async fn run_dials(self: Arc<Self>, transport: Arc<Transport>, peer: NodeId) {
+        let (mut schedule, mut attempts) = (DialSchedule::default(), FuturesUnordered::new());
+        let mut connection_count = 0;
+        loop {
+            if connection_count != self.connection_count.load(Relaxed) {
+                connection_count = self.connection_count.load(Relaxed);
+                schedule.handle_connection();
+            }
+            let (now, links) = (clock::get_time(), transport.list_links(peer));
+            if schedule.find_probe_time().is_none_or(|time| now >= time) {
+                self.is_unreachable.store(false, Relaxed);
+            }
+            let links = Vec::from_iter(links.into_iter().filter(|link| link.needs_dial()));
+            let lanes = Vec::from_iter(links.iter().map(|link| link.lane));
+            let due_lanes = schedule.take_due_lanes(now, &lanes, transport.get_importance(peer));
+            for link in links.into_iter().filter(|link| due_lanes.contains(&link.lane)) {
+                link.record_dial();
+                attempts.push(async move { (connect_link(&link).await, connection_count) });
+            }
+            let probe_time = schedule.find_probe_time().filter(|time| now < *time);
+            let wake_time = schedule.find_dial_time(&lanes).into_iter().chain(probe_time).min();
+            let timer = wake_time.map(|time| sleep_until(clock::convert_to_instant(time).into()));
+            tokio::select! {
+                Some((is_answered, earlier_count)) = attempts.next() => {
+                    // A later connection shows more about the peer than this failure.
+                    if !is_answered && earlier_count == self.connection_count.load(Relaxed) {
+                        self.is_unreachable.store(true, Relaxed);
+                        let importance = transport.get_importance(peer);
+                        for link in transport.list_links(peer) {
+                            link.record_dial_failure(importance);
+                        }
+                    }
                 }
-                None => link.record_dial_failure(),
-            },
-            _ = ticks.tick() => {
-                if !link.continue_dialing() {
-                    return;
-                }
-                attempts.push(dial_peer(&link));
+                () = self.changed.notified() => {}
+                Some(()) = OptionFuture::from(timer) => {}
             }
         }
     }
+}
+
+/// Returns whether the peer has answered.
+async fn connect_link(link: &Arc<Link>) -> bool {
+    let Some(accepted_dial) = dial_peer(link).await else { return false };
+    // The peer drops a dial without a confirmation, so the frames in flight keep their connection.
+    if link.has_working_connection() {
+        link.dialer.record_connection();
+        return true;
+    }
+    let rank = ConnectionRank { generation: accepted_dial.generation, dialer: link.transport.node };
+    accepted_dial.confirm().await.map(|stream| link.install_connection(stream, rank)).is_ok()
 }
 
 async fn dial_peer(link: &Link) -> Option<AcceptedDial> {
@@ -91,12 +149,4 @@ async fn dial_peer(link: &Link) -> Option<AcceptedDial> {
     }
     transport.topology.request_refresh();
     None
-}
-
-async fn confirm_dial(link: &Arc<Link>, accepted_dial: AcceptedDial) {
-    let rank = ConnectionRank { generation: accepted_dial.generation, dialer: link.transport.node };
-    match accepted_dial.confirm().await {
-        Ok(stream) => link.install_connection(stream, rank),
-        Err(_) => link.record_dial_failure(),
-    }
 }

@@ -14,7 +14,6 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use torpor_proto::message::Lane;
 use torpor_proto::placement::NodeRole;
@@ -22,10 +21,12 @@ use torpor_proto::{MonotonicTime, NodeId, codec};
 use torpor_routing::SLOW_TRANSFER_DURATION;
 use torpor_tls::{DestinationRole, SocketLabel, TrafficKind};
 
+use super::dial_schedule::PeerImportance;
+use super::dialer::Dialer;
 use super::frame::{self, MAX_PAYLOAD_BYTES};
 use super::send_queue::SendQueue;
 use super::stream::{ByteStream, WriteHalf};
-use super::{Transport, dialer, reader};
+use super::{Transport, reader};
 use crate::clock;
 use crate::event_loop::{EventLoop, FlushState, Output};
 use crate::metrics::Metric;
@@ -34,7 +35,6 @@ use crate::metrics::Metric;
 const MAX_QUEUE_BYTES: usize = 64 << 20;
 /// The most writes that one caller of [`Link::flush`] makes before it leaves the rest to a task.
 const MAX_DIRECT_WRITES: usize = 2;
-const CHECKS_PER_PROBE: u32 = 4 * super::CHECKS_PER_SILENCE_TIMEOUT;
 /// The time for which a replaced connection still delivers the frames that are in flight.
 const REPLACED_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -82,21 +82,24 @@ struct LinkState {
     queue: SendQueue,
     connection: Option<Connection>,
     generation: u64,
-    is_dialing: bool,
-    /// The latest dial failed, so frames are refused until the next one starts.
-    is_unreachable: bool,
+    /// One dial is due although `queue` is empty: for a refused frame, or as a probe.
+    is_dial_requested: bool,
+    /// A frame has been queued since the latest failed dial.
+    has_new_frame: bool,
     /// The checks since a message was first queued with nothing received afterwards.
     unanswered_check_count: Option<u32>,
     /// The checks since a message was first received with nothing queued afterwards.
     unacknowledged_check_count: Option<u32>,
-    /// The checks that found no connection, since the last probe.
-    disconnected_check_count: u32,
     announcement_count: u64,
     /// Its value at the handshake of `connection`.
     handshake_announcement_count: u64,
 }
 
 impl LinkState {
+    fn is_silent(&self) -> bool {
+        self.unanswered_check_count.is_some_and(|count| count >= super::CHECKS_PER_SILENCE_TIMEOUT)
+    }
+
     /// Runs when frames are dropped. No later frame may overtake a dropped announcement, and the handshake
     /// of the next connection repeats it.
     fn close_outdated_connection(&mut self) {
@@ -113,8 +116,8 @@ pub struct Link {
     pub peer: NodeId,
     pub lane: Lane,
     pub transport: Arc<Transport>,
-    /// Notified when a connection is installed, which ends the dialing.
-    pub connected: Notify,
+    /// That of all links to `peer`.
+    pub dialer: Arc<Dialer>,
     state: Mutex<LinkState>,
     slow_transfer_time: AtomicU64,
     event_loop: Option<Arc<EventLoop>>,
@@ -132,7 +135,7 @@ impl Output for Link {
 }
 
 impl Link {
-    pub fn new(transport: Arc<Transport>, peer: NodeId, lane: Lane) -> Self {
+    pub fn new(transport: Arc<Transport>, peer: NodeId, lane: Lane, dialer: Arc<Dialer>) -> Self {
         let event_loop = match lane {
             // The peer may have more workers.
             Lane::Worker(index) => transport.event_loops.iter().cycle().nth(index.into()).cloned(),
@@ -144,7 +147,7 @@ impl Link {
             peer,
             lane,
             transport,
-            connected: Notify::new(),
+            dialer,
             state: Mutex::default(),
             slow_transfer_time: AtomicU64::default(),
         }
@@ -165,7 +168,11 @@ impl Link {
             tracing::error!(%peer, frame_bytes, "dropping a frame above {MAX_PAYLOAD_BYTES} bytes");
         }
         let mut state = self.state.lock();
-        if is_oversized || state.queue.count_bytes() >= MAX_QUEUE_BYTES || state.is_unreachable {
+        let is_unreachable = state.connection.is_none() && self.dialer.is_unreachable();
+        if is_unreachable && !mem::replace(&mut state.is_dial_requested, true) {
+            self.dialer.request_dial();
+        }
+        if is_oversized || state.queue.count_bytes() >= MAX_QUEUE_BYTES || is_unreachable {
             metrics.add(Metric::PeerFramesDropped, 1);
             state.close_outdated_connection();
             return false;
@@ -183,12 +190,12 @@ impl Link {
         state.queue.append_queue(remainder);
         metrics.add(Metric::PeerFramesSent, 1);
         metrics.add(Metric::PeerBytesSent, (state.queue.count_bytes() - start) as u64);
-        state.unacknowledged_check_count = None;
+        (state.unacknowledged_check_count, state.has_new_frame) = (None, true);
         if frame_bytes > 0 {
             state.unanswered_check_count.get_or_insert(0);
         }
-        if state.connection.is_none() {
-            self.start_dialing(&mut state);
+        if state.connection.is_none() && start == 0 {
+            self.dialer.request_dial();
         }
         true
     }
@@ -202,7 +209,11 @@ impl Link {
     }
 
     fn get_runtime(&self) -> &Handle {
-        self.event_loop.as_ref().map_or(&self.transport.runtime, |it| &it.runtime)
+        match (&self.event_loop, self.lane) {
+            (Some(event_loop), _) => &event_loop.runtime,
+            (None, Lane::Control) => &self.transport.control_runtime,
+            (None, _) => &self.transport.runtime,
+        }
     }
 
     /// Returns whether it has tried to write.
@@ -274,8 +285,8 @@ impl Link {
 
     /// Reads from `stream`, and makes it the current connection unless that has a higher rank.
     pub fn install_connection(self: &Arc<Self>, mut stream: ByteStream, rank: ConnectionRank) {
-        if let Some(event_loop) = &self.event_loop {
-            let _runtime_guard = event_loop.runtime.enter();
+        if self.event_loop.is_some() || self.lane == Lane::Control {
+            let _runtime_guard = self.get_runtime().enter();
             // After a failure, the previous runtime keeps reporting the socket's readiness.
             _ = stream.source.register_with_current_runtime();
         }
@@ -308,7 +319,7 @@ impl Link {
             state.queue.prepend_segment(handshake_frame.into());
             state.handshake_announcement_count = state.announcement_count;
         }
-        state.is_unreachable = false;
+        state.is_dial_requested = false;
         state.unanswered_check_count = state.unanswered_check_count.map(|_| 0);
         drop(state);
 
@@ -321,13 +332,18 @@ impl Link {
         }
         self.get_runtime().spawn(reader::read_connection(self.clone(), source, rank, closed));
         self.transport.metrics.add(Metric::PeerConnectionsOpened, 1);
-        self.connected.notify_waiters();
+        self.dialer.record_connection();
         self.flush();
     }
 
     /// Returns whether the role of the peer is known. A new node connects before it is listed here.
     fn update_label(&self, label: &SocketLabel) -> bool {
+        let is_member = |node| self.transport.topology.find_role(node) == Some(NodeRole::Placement);
         let kind = match self.lane {
+            // One label then covers a member's votes, timestamps and decisions.
+            Lane::Control if is_member(self.peer) || is_member(self.transport.node) => {
+                TrafficKind::PeerInteractive
+            }
             Lane::Interactive | Lane::Worker(_) => TrafficKind::PeerInteractive,
             Lane::Bulk => TrafficKind::PeerBulk,
             Lane::Control => TrafficKind::PeerControl,
@@ -401,58 +417,57 @@ impl Link {
         if let Some(connection) = &mut state.connection {
             connection.incomplete_label.take_if(|label| self.update_label(label));
         }
-        if self.is_silent(&state) {
-            self.start_dialing(&mut state);
+        if state.is_silent() {
+            self.dialer.request_dial();
         }
         let needs_acknowledgement = state.unacknowledged_check_count.take_if(|count| *count > 1);
-        state.disconnected_check_count += u32::from(state.connection.is_none());
-        let is_probe_due = state.disconnected_check_count == CHECKS_PER_PROBE;
-        state.disconnected_check_count %= CHECKS_PER_PROBE;
         drop(state);
-        if (needs_acknowledgement.is_some() || (is_probe_due && self.should_probe()))
-            && self.enqueue(&[])
-        {
+        if needs_acknowledgement.is_some() && self.enqueue(&[]) {
             self.write_queue();
         }
     }
 
-    /// The survivors of a recovery never dial a node that it has replaced. So a node dials the peers
-    /// that it has lost even if it has nothing to send, and any of them can report its removal.
-    fn should_probe(&self) -> bool {
-        matches!(self.lane, Lane::Interactive | Lane::Worker(0))
-            && self.transport.topology.find_peer_address(self.peer).is_some()
+    /// Has the link dialed once, although it has nothing to send.
+    pub fn request_probe(&self) {
+        self.state.lock().is_dial_requested = true;
+        self.dialer.request_dial();
     }
 
-    fn is_silent(&self, state: &LinkState) -> bool {
-        state.unanswered_check_count.is_some_and(|count| count >= super::CHECKS_PER_SILENCE_TIMEOUT)
+    pub fn has_working_connection(&self) -> bool {
+        let state = self.state.lock();
+        state.connection.is_some() && !state.is_silent()
     }
 
-    fn start_dialing(self: &Arc<Self>, state: &mut LinkState) {
-        if !mem::replace(&mut state.is_dialing, true) {
-            self.transport.runtime.spawn(dialer::dial_until_connected(self.clone()));
+    pub fn needs_dial(&self) -> bool {
+        let state = self.state.lock();
+        match state.connection {
+            Some(_) => state.is_silent(),
+            None => state.is_dial_requested || !state.queue.is_empty(),
         }
     }
 
-    /// Returns whether the dialer should make another attempt. If not, it must end.
-    pub fn continue_dialing(&self) -> bool {
-        let mut state = self.state.lock();
-        state.is_unreachable = false;
-        state.is_dialing = match state.connection {
-            Some(_) => self.is_silent(&state),
-            None => !state.queue.is_empty(),
-        };
-        state.is_dialing
+    pub fn record_dial(&self) {
+        self.state.lock().is_dial_requested = false;
     }
 
     /// Drops the frames and fails the calls that wait for a peer that does not answer a dial.
-    pub fn record_dial_failure(&self) {
+    ///
+    /// A silent connection is closed, or it would be redialed without end. One that is in use to an
+    /// essential peer stays: that peer may only be slow, and be unable to accept another.
+    pub fn record_dial_failure(&self, importance: PeerImportance) {
         let mut state = self.state.lock();
-        state.is_unreachable = state.connection.is_none();
-        if state.is_unreachable || self.is_silent(&state) {
-            if !state.queue.is_empty() {
-                state.close_outdated_connection();
-            }
-            self.drop_queue(&mut state);
+        let is_in_use = mem::take(&mut state.has_new_frame);
+        if state.connection.is_some() && !state.is_silent() {
+            return;
         }
+        if !state.queue.is_empty() {
+            state.is_dial_requested = true;
+            state.close_outdated_connection();
+        }
+        let is_kept = is_in_use && importance == PeerImportance::Essential;
+        if let Some(connection) = state.connection.take_if(|_| !is_kept) {
+            connection.closed.cancel();
+        }
+        self.drop_queue(&mut state);
     }
 }

@@ -3,6 +3,7 @@
 //! It may lose, delay or reorder messages, but never duplicates one. Sending never blocks.
 
 mod calls;
+mod dial_schedule;
 mod dialer;
 pub mod frame;
 mod handshake;
@@ -23,7 +24,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::{MissedTickBehavior, timeout, timeout_at};
 use torpor_proto::message::{Lane, NodeMessage};
-use torpor_proto::placement::PlacementRequest;
+use torpor_proto::placement::{NodeRole, PlacementRequest};
 use torpor_proto::request::{Reply, Request};
 use torpor_proto::version::LocalVersion;
 use torpor_proto::{ClusterId, Key, MonotonicTime, NodeId, codec};
@@ -32,6 +33,8 @@ use torpor_tls::{Credentials, is_tls_error};
 use torpor_witness::Stamp;
 
 use self::calls::PendingCalls;
+use self::dial_schedule::PeerImportance;
+use self::dialer::Dialer;
 pub use self::frame::Frame;
 use self::frame::FrameError;
 use self::handshake::{HANDSHAKE_TIMEOUT, HandshakeError};
@@ -64,6 +67,11 @@ pub trait FrameHandler: Send + Sync {
     /// No process listens at the address of `peer`.
     fn handle_refused_connection(&self, _peer: NodeId) {}
 
+    /// Returns whether this node may wait for any peer to confirm its disk.
+    fn is_starting(&self) -> bool {
+        false
+    }
+
     /// Returns the generation of the placement service, if `peer` must be told that it was removed.
     fn find_fencing_generation(&self, _peer: NodeId) -> Option<u32> {
         None
@@ -80,13 +88,23 @@ pub struct LocalNode {
     pub version: LocalVersion,
 }
 
+/// The threads that read and write the links.
+pub struct TransportThreads {
+    /// For [`Lane::Worker`].
+    pub event_loops: Vec<Arc<EventLoop>>,
+    /// For [`Lane::Control`].
+    pub control_runtime: Handle,
+    /// For the other lanes, and for every handshake.
+    pub runtime: Handle,
+}
+
 pub struct Transport {
     cluster: ClusterId,
     node: NodeId,
     credentials: Option<Credentials>,
     version: LocalVersion,
     runtime: Handle,
-    /// They read and write the links of [`Lane::Worker`], and `runtime` the others.
+    control_runtime: Handle,
     event_loops: Vec<Arc<EventLoop>>,
     metrics: Arc<Metrics>,
     topology: Arc<TopologyCache>,
@@ -104,8 +122,7 @@ impl Transport {
         stamp: Stamp,
         topology: Arc<TopologyCache>,
         metrics: Arc<Metrics>,
-        runtime: Handle,
-        event_loops: Vec<Arc<EventLoop>>,
+        TransportThreads { event_loops, control_runtime, runtime }: TransportThreads,
     ) -> Arc<Self> {
         Arc::new(Self {
             cluster: membership.cluster,
@@ -113,6 +130,7 @@ impl Transport {
             credentials,
             version,
             runtime,
+            control_runtime,
             event_loops,
             metrics,
             topology,
@@ -137,6 +155,7 @@ impl Transport {
         let _runtime_guard = self.runtime.enter();
         self.runtime.spawn(self.clone().accept_connections(TcpListener::from_std(listener)?));
         self.runtime.spawn(self.clone().check_links(silence_timeout / CHECKS_PER_SILENCE_TIMEOUT));
+        self.runtime.spawn(self.clone().probe_lost_peers(silence_timeout));
         Ok(())
     }
 
@@ -161,10 +180,27 @@ impl Transport {
         let mut links = self.links.write();
         let links = links.entry(peer).or_default();
         find_link(links).unwrap_or_else(|| {
-            let link = Arc::new(Link::new(self.clone(), peer, lane));
+            let dialer = links.first().map_or_else(|| Dialer::start(self, peer), |it| it.dialer.clone());
+            let link = Arc::new(Link::new(self.clone(), peer, lane, dialer));
             links.push(link.clone());
             link
         })
+    }
+
+    fn list_links(&self, peer: NodeId) -> Vec<Arc<Link>> {
+        self.links.read().get(&peer).cloned().unwrap_or_default()
+    }
+
+    /// A store's neighbors and relays have a control lane. Each store dials the members by itself.
+    fn get_importance(&self, peer: NodeId) -> PeerImportance {
+        let is_member = |node| self.topology.find_role(node) == Some(NodeRole::Placement);
+        match is_member(peer)
+            || (!is_member(self.node) && self.has_link(peer, Lane::Control))
+            || self.get_handler().is_starting()
+        {
+            true => PeerImportance::Essential,
+            false => PeerImportance::Optional,
+        }
     }
 
     fn has_link(&self, peer: NodeId, lane: Lane) -> bool {
@@ -344,6 +380,24 @@ impl Transport {
         loop {
             ticks.tick().await;
             self.links.read().values().flatten().for_each(|link| link.check_connection(period));
+        }
+    }
+
+    /// The survivors of a recovery never dial a node that it has replaced. So a node dials the peers
+    /// that it has lost in turn, one in each `period`, and any of them can report its removal.
+    async fn probe_lost_peers(self: Arc<Self>, period: Duration) {
+        let mut previous_peer = NodeId::default();
+        loop {
+            tokio::time::sleep(period).await;
+            let peers = Vec::from_iter(self.links.read().keys().copied());
+            let lost_peers = peers.into_iter().filter(|peer| {
+                !self.list_links(*peer).iter().any(|it| it.has_working_connection() || it.needs_dial())
+                    && self.topology.find_peer_address(*peer).is_some()
+            });
+            if let Some(peer) = lost_peers.min_by_key(|peer| (*peer <= previous_peer, *peer)) {
+                self.get_link(peer, self.choose_shared_lane(peer)).request_probe();
+                previous_peer = peer;
+            }
         }
     }
 }

@@ -62,11 +62,12 @@ impl TestNode {
             create_stamp(),
             Arc::new(TopologyCache::new(topology)),
             Arc::default(),
-            Handle::current(),
-            // Each test then covers links with and without an event loop.
-            Vec::from_iter(
-                (node == 2).then(|| EventLoop::start_group(1, Arc::default()).unwrap().remove(0)),
-            ),
+            TransportThreads {
+                // Each test then covers links with and without an event loop.
+                event_loops: Vec::from_iter((node == 2).then(|| EventLoop::start_group(1, Arc::default()).unwrap().remove(0))),
+                control_runtime: Handle::current(),
+                runtime: Handle::current(),
+            },
         );
         let (sender, received) = mpsc::unbounded_channel();
         transport.start(listener, Arc::new(Recorder(sender)), silence_timeout).unwrap();
@@ -229,6 +230,7 @@ async fn silent_connection_is_replaced_without_accumulating_sockets() {
     let (first, mut second, proxy) = start_proxied_pair(Duration::from_millis(120)).await;
     proxy.cut_connections();
     wait_until(|| {
+        first.transport.send_message(NodeId(2), Lane::Control, &NodeMessage::Member("lost".into()));
         first.send_payload(2, "lost");
         first.get_metric(Metric::PeerDials) > 16
     })
@@ -242,6 +244,16 @@ async fn silent_connection_is_replaced_without_accumulating_sockets() {
     })
     .await;
     wait_until(|| proxy.open_dial_count.load(Ordering::SeqCst) == 0).await;
+}
+
+#[tokio::test]
+async fn silent_connection_without_new_frames_is_closed_and_needs_no_dial() {
+    let (first, _second, proxy) = start_proxied_pair(Duration::from_millis(120)).await;
+    proxy.cut_connections();
+    first.send_payload(2, "lost");
+    let link = first.transport.get_link(NodeId(2), Lane::Worker(0));
+    wait_until(|| !link.has_working_connection()).await;
+    wait_until(|| !link.has_working_connection() && !link.needs_dial()).await;
 }
 
 #[tokio::test]
