@@ -1,10 +1,13 @@
 //! Collects the requests that reach this member into batches, and holds them until the leader answers.
+//!
+//! Each queue has a window in bytes. A batch is sent once to each leader that answers. All other tries,
+//! which include every try without such a leader, draw on the queue's [`ResendBudget`].
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use torpor_proto::message::Lane;
+use torpor_flow::{LastTry, ResendBudget};
 use torpor_proto::named_feed::{FeedRequest, FeedUpdate, MAX_SHARDS};
 use torpor_proto::placement::{
     BatchId, DecisionIntent, FromPlacement, RegionReport, is_statistics_batch,
@@ -36,7 +39,7 @@ const MAX_CONSUMER_STARTS_IN_FLIGHT: usize = MAX_SHARDS as usize;
 const MAX_FEED_UPDATES_IN_FLIGHT: usize = 64;
 /// Every store polls the list of feeds, so those requests share batches.
 const MAX_FEED_LISTS_IN_FLIGHT: usize = 16;
-/// Of one queue. Beyond its first slots, no request puts more than this ahead of a vote.
+/// Of one queue, beyond its first slots.
 const MAX_DELAYED_BYTES_IN_FLIGHT: usize = 1 << 20;
 /// The queues of descriptor reports and of statistics reports.
 const REPORT_QUEUE_INDEXES: [usize; 2] = [3, 5];
@@ -115,7 +118,7 @@ impl BatchRequest {
                 Self::Directory(request) => request.count_bytes(),
                 Self::Stamps(stamps) => stamps.iter().map(Observation::count_bytes).sum(),
                 Self::Feed(request) => codec::encode(request).len(),
-                Self::Regions(reports) => reports.iter().map(count_report_bytes).sum(),
+                Self::Regions(reports) => reports.iter().map(RegionReport::count_bytes).sum(),
             }
     }
 
@@ -157,10 +160,8 @@ impl BatchRequest {
     }
 }
 
-pub(crate) fn count_report_bytes(report: &RegionReport) -> usize {
-    let range = &report.descriptor.range;
-    size_of::<RegionReport>() + range.start.len() + range.end.len()
-}
+/// A term, and its leader as far as this member knows.
+pub(crate) type Recipient = (Term, Option<NodeId>);
 
 struct Batch {
     id: BatchId,
@@ -171,7 +172,8 @@ struct Batch {
     created_at: RunningTime,
     /// The term and its known leader when the batch was last sent, and that time. A batch that has been sent
     /// takes no further request: its message confirms the term only for what preceded it.
-    last_sent: Option<((Term, Option<NodeId>), RunningTime)>,
+    last_sent: Option<(Recipient, RunningTime)>,
+    last_try: LastTry<Recipient>,
 }
 
 struct Queue {
@@ -181,7 +183,9 @@ struct Queue {
     resend_interval: Duration,
     timeout: Duration,
     max_in_flight_count: usize,
-    max_in_flight_bytes: usize,
+    budget: ResendBudget,
+    /// The budget has refused the first new batch, so no timer is set for it.
+    is_withholding: bool,
     /// The batches beyond this count wait for `slot_wait`.
     slot_count: usize,
     slot_wait: Duration,
@@ -199,7 +203,8 @@ impl Queue {
             resend_interval: Duration::from_millis(resend_interval_ms),
             timeout: Duration::from_millis(timeout_ms),
             max_in_flight_count: MAX_BATCHES_IN_FLIGHT,
-            max_in_flight_bytes: usize::MAX,
+            budget: ResendBudget::default(),
+            is_withholding: false,
             slot_count: MAX_BATCHES_IN_FLIGHT,
             slot_wait: MAX_SLOT_WAIT,
             request_times: FxHashMap::default(),
@@ -208,18 +213,17 @@ impl Queue {
     }
 
     fn new_consumer_queue(max_in_flight_count: usize) -> Self {
-        let max_in_flight_bytes = MAX_DELAYED_BYTES_IN_FLIGHT;
-        Self { max_in_flight_count, max_in_flight_bytes, ..Self::new(250, 1000) }
+        Self { max_in_flight_count, ..Self::new(250, 1000) }
     }
 
     /// Returns the number of leading batches that may be in flight.
     fn get_window_length(&self) -> usize {
         let mut length = self.batches.len().min(self.max_in_flight_count);
-        if self.byte_count > self.max_in_flight_bytes {
+        if self.byte_count > MAX_DELAYED_BYTES_IN_FLIGHT {
             let mut byte_count = 0;
             let excess_index = self.batches.iter().take(length).position(|batch| {
                 byte_count += batch.byte_count;
-                byte_count > self.max_in_flight_bytes
+                byte_count > MAX_DELAYED_BYTES_IN_FLIGHT
             });
             length = length.min(excess_index.unwrap_or(length).max(self.slot_count));
         }
@@ -231,6 +235,32 @@ impl Queue {
         let index = self.batches.partition_point(|batch| batch.last_sent.is_some());
         let wait = if index < self.slot_count { Duration::ZERO } else { self.slot_wait };
         (index < self.get_window_length()).then(|| self.batches[index].created_at + wait)
+    }
+
+    fn take_due_batches(
+        &mut self,
+        now: RunningTime,
+        recipient: Recipient,
+        is_path_working: bool,
+        due_batches: &mut Vec<(BatchId, BatchRequest)>,
+    ) {
+        let are_new_batches_due = self.find_send_time().is_some_and(|time| time <= now);
+        let (window_length, path) =
+            (self.get_window_length(), is_path_working.then_some(recipient));
+        self.is_withholding = false;
+        for batch in self.batches.iter_mut().take(window_length) {
+            let is_due =
+                batch.last_sent.map_or(are_new_batches_due, |(last_recipient, sent_at)| {
+                    last_recipient != recipient || now >= sent_at + self.resend_interval
+                });
+            if is_due && self.budget.admit_try(now, path, &mut batch.last_try, batch.byte_count) {
+                batch.last_sent = Some((recipient, now));
+                due_batches.push((batch.id, batch.request.clone()));
+            } else if batch.last_sent.is_none() {
+                self.is_withholding = is_due;
+                return;
+            }
+        }
     }
 
     /// A backlog of reports can be longer than `timeout`. If its batches expired by age, each would
@@ -330,7 +360,9 @@ impl Batcher {
         }
         self.next_id.sequence += 1;
         let (id, requesters) = (self.next_id, vec![entry]);
-        let batch = Batch { id, request, requesters, byte_count, created_at: now, last_sent: None };
+        let (last_sent, last_try) = Default::default();
+        let batch =
+            Batch { id, request, requesters, byte_count, created_at: now, last_sent, last_try };
         queue.batches.push_back(batch);
         Ok(())
     }
@@ -340,29 +372,19 @@ impl Batcher {
     pub fn take_due_batches(
         &mut self,
         now: RunningTime,
-        term: Term,
-        leader: Option<NodeId>,
+        recipient: Recipient,
+        is_path_working: bool,
     ) -> Vec<(BatchId, BatchRequest)> {
         let mut due_batches = Vec::new();
         for queue in &mut self.queues {
-            let are_new_batches_due = queue.find_send_time().is_some_and(|time| time <= now);
-            let window_length = queue.get_window_length();
-            for batch in queue.batches.iter_mut().take(window_length) {
-                let is_due = batch.last_sent.map_or(are_new_batches_due, |(recipient, sent_at)| {
-                    recipient != (term, leader) || now >= sent_at + queue.resend_interval
-                });
-                if is_due {
-                    batch.last_sent = Some(((term, leader), now));
-                    due_batches.push((batch.id, batch.request.clone()));
-                }
-            }
+            queue.take_due_batches(now, recipient, is_path_working, &mut due_batches);
         }
         due_batches
     }
 
     /// Returns when the next new batch is due.
     pub fn find_send_time(&self) -> Option<RunningTime> {
-        self.queues.iter().filter_map(Queue::find_send_time).min()
+        self.queues.iter().filter(|it| !it.is_withholding).filter_map(Queue::find_send_time).min()
     }
 
     /// Divides a result among the requesters of its batch. Only the first result of a batch counts.
@@ -445,7 +467,7 @@ pub(crate) fn create_store_answer(
 ) -> Action {
     let (to, message) =
         RoutedPayload::FromPlacement(message).address_through(relay.as_slice(), store);
-    Action::Send { to, lane: Lane::Interactive, message }
+    Action::Send { to, lane: message.get_lane(), message }
 }
 
 fn make_answer(requester: Requester, result: BatchResult) -> Action {

@@ -13,6 +13,11 @@ use crate::directory::Membership;
 /// Lets a resignation reach both followers before one of them asks the other for a pre-vote.
 const RESIGNATION_DELAY: Duration = Duration::from_millis(10);
 const RESIGNATION_REPEAT_INTERVAL: Duration = Duration::from_millis(25);
+/// The tries of each kind that fail before the time allowed for an election doubles with each.
+const UNDELAYED_TRY_COUNT: u32 = 3;
+const MAX_TERM_DOUBLINGS: u32 = 2;
+/// A peer that ignores pre-votes has a leader. Once it has none, its own pre-vote ends this backoff.
+const MAX_PRE_VOTE_DOUBLINGS: u32 = 4;
 
 /// How long the steps of an election currently take.
 #[derive(Clone, Copy)]
@@ -37,6 +42,10 @@ pub(crate) struct ElectionTimer {
     announce_resignation_at: Option<RunningTime>,
     /// After its own resignation, this member does not campaign before this time.
     abstention_end: RunningTime,
+    /// The terms that this member has entered since it last had a leader.
+    leaderless_term_count: u32,
+    /// The campaigns since any sign that another member wants an election.
+    ignored_campaign_count: u32,
     rng: SmallRng,
 }
 
@@ -53,6 +62,8 @@ impl ElectionTimer {
             resigned_term: Term::default(),
             announce_resignation_at: None,
             abstention_end: RunningTime::ZERO,
+            leaderless_term_count: 0,
+            ignored_campaign_count: 0,
             rng: SmallRng::seed_from_u64(config.seed ^ u64::from(config.id.0)),
         };
         timer.deadline = timer.tuning.rank_delay + timer.get_rank_delay(membership.voters[2]);
@@ -95,13 +106,14 @@ impl ElectionTimer {
     pub fn handle_leader_contact(&mut self, now: RunningTime, leader: NodeId) {
         self.leader = Some((leader, now));
         self.is_election_running = false;
+        (self.leaderless_term_count, self.ignored_campaign_count) = (0, 0);
         self.deadline = now + self.tuning.election_timeout + self.get_rank_delay(leader);
     }
 
     /// If `leader` is this member, it leaves the election to the others for long enough that they
     /// also win it if they miss the resignation.
     pub fn handle_resignation(&mut self, now: RunningTime, leader: NodeId, term: Term) {
-        self.resigned_term = term;
+        (self.resigned_term, self.ignored_campaign_count) = (term, 0);
         self.announce_resignation_at = (leader == self.id).then_some(now);
         self.leader = None;
         self.is_election_running = leader == self.id;
@@ -131,19 +143,46 @@ impl ElectionTimer {
         is_due
     }
 
+    pub fn handle_campaign(&mut self, now: RunningTime) {
+        self.ignored_campaign_count += 1;
+        self.restart_election(now);
+    }
+
+    pub fn has_ignored_campaign(&self) -> bool {
+        self.ignored_campaign_count > 0
+    }
+
+    pub fn handle_win(&mut self) {
+        self.leaderless_term_count = 0;
+    }
+
+    /// Elections that keep starting terms need more time than their latencies show.
+    pub fn handle_new_term(&mut self, now: RunningTime) {
+        (self.leaderless_term_count, self.ignored_campaign_count) =
+            (self.leaderless_term_count + 1, 0);
+        self.restart_election(now);
+    }
+
     /// This member campaigns, or has seen a new term whose leader it does not know.
-    pub fn restart_election(&mut self, now: RunningTime) {
+    fn restart_election(&mut self, now: RunningTime) {
         self.leader = None;
         self.announce_resignation_at = None;
         self.is_election_running = true;
         let delay = self.tuning.rank_delay.mul_f64(self.rng.random_range(1.5..3.0));
+        let count_doublings =
+            |try_count: u32, limit| try_count.saturating_sub(UNDELAYED_TRY_COUNT).min(limit);
+        let doubling_count = count_doublings(self.leaderless_term_count, MAX_TERM_DOUBLINGS)
+            .max(count_doublings(self.ignored_campaign_count, MAX_PRE_VOTE_DOUBLINGS));
+        let delay = delay * (1 << doubling_count);
         self.deadline = self.abstention_end.max(now + delay);
     }
 
     /// Yields to a candidate that can win, and otherwise campaigns at once. Only the first pre-vote
     /// counts, or a candidate that cannot hear the answers would postpone all others forever.
     pub fn handle_pre_vote_request(&mut self, now: RunningTime, is_log_up_to_date: bool) {
-        match (self.is_election_running, is_log_up_to_date) {
+        let was_backing_off =
+            std::mem::take(&mut self.ignored_campaign_count) > UNDELAYED_TRY_COUNT;
+        match (self.is_election_running && !was_backing_off, is_log_up_to_date) {
             (true, _) => {}
             (false, true) => self.restart_election(now),
             (false, false) => self.deadline = self.deadline.min(now),

@@ -38,7 +38,7 @@ pub use counters::{Counter, Counters};
 pub use directory::RouteRead;
 pub use io::{Action, Input, Token};
 pub use member::Member;
-pub use message::format_member_message;
+pub use message::{classify_member_message, format_member_message};
 pub use rebuild::{
     InDoubtTxn, Rebuild, RebuildReport, RecoveredNodes, RollbackPlan, list_removed_stores,
     plan_rollback,

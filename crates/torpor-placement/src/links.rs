@@ -1,4 +1,4 @@
-//! Measures the round trips between members, from a probe in each of their messages.
+//! Measures the round trips between members, from a probe in each of their messages on the control lane.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use torpor_flow::SlownessDetector;
 use torpor_proto::NodeId;
 use torpor_proto::check::Probe;
+use torpor_proto::message::Lane;
 
 use crate::clock::RunningTime;
 
@@ -28,22 +29,36 @@ struct Link {
     /// The latest round trip, and when its probe was sent.
     round_trip: Option<(Duration, RunningTime)>,
     slowness: SlownessDetector,
+    /// The probe that the latest message on any lane has echoed.
+    echoed_at: Option<RunningTime>,
 }
 
 #[derive(Default)]
 pub(crate) struct Links(BTreeMap<NodeId, Link>);
 
 impl Links {
-    pub fn handle_report(&mut self, now: RunningTime, from: NodeId, report: LinkReport) {
+    /// The queue of another lane delays no vote or timestamp, so it does not make the link slow.
+    pub fn handle_report(
+        &mut self,
+        now: RunningTime,
+        from: NodeId,
+        report: LinkReport,
+        lane: Lane,
+    ) {
         let round_trip = (report.probe.echo).and_then(|(sent_at, echo_delay)| {
             Some((now.checked_sub(sent_at)?.saturating_sub(echo_delay), sent_at))
         });
+        let echoed_at = round_trip.map(|(_, sent_at)| sent_at);
+        if let Some(link) = self.0.get_mut(&from).filter(|_| lane != Lane::Control) {
+            link.echoed_at = echoed_at;
+            return;
+        }
         let mut slowness =
             self.find_live_link(now, from).map_or(SlownessDetector::new(now), |link| link.slowness);
         if let Some((latency, _)) = round_trip {
             slowness.record_latency(now, latency);
         }
-        self.0.insert(from, Link { report, received_at: now, round_trip, slowness });
+        self.0.insert(from, Link { report, received_at: now, round_trip, slowness, echoed_at });
     }
 
     /// `voters` are those of the other two zones, here and below.
@@ -84,7 +99,11 @@ impl Links {
 
     /// Returns a time after which `peer` has sent its latest message, however long that was delayed.
     pub fn find_echoed_time(&self, peer: NodeId) -> Option<RunningTime> {
-        Some(self.0.get(&peer)?.round_trip?.1)
+        self.0.get(&peer)?.echoed_at
+    }
+
+    pub fn has_live_link(&self, now: RunningTime) -> bool {
+        self.0.keys().any(|peer| self.find_live_link(now, *peer).is_some())
     }
 
     pub fn find_round_trip(&self, now: RunningTime, peer: NodeId) -> Option<Duration> {

@@ -61,6 +61,14 @@ pub(crate) struct ForwardedMessage {
     pub message: ToPlacement,
 }
 
+/// Returns the lane of a message between members, and whether it replicates the log or a snapshot.
+pub fn classify_member_message(payload: &[u8]) -> (Lane, bool) {
+    match codec::decode::<Envelope>(payload) {
+        Ok(Envelope { body, .. }) => (body.get_lane(), body.is_replication()),
+        Err(_) => (Lane::Interactive, false),
+    }
+}
+
 /// Renders the payload of a message between members, for a trace.
 pub fn format_member_message(payload: &[u8]) -> String {
     match codec::decode::<Envelope>(payload) {
@@ -157,6 +165,8 @@ impl Body {
         }
     }
 
+    /// The control lane has all that an election or a timestamp waits for. That includes the log, which
+    /// renews the timestamp bound.
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::SnapshotChunk(_)
@@ -168,7 +178,20 @@ impl Body {
                     | BatchRequest::Regions(_),
                 ..
             } => Lane::Bulk,
-            _ => Lane::Interactive,
+            Self::Batch { request: BatchRequest::Timestamps { .. }, .. }
+            | Self::BatchResult { result: BatchResult::Timestamps { .. }, .. } => Lane::Control,
+            Self::Batch { .. } | Self::BatchResult { .. } | Self::ToStore { .. } => {
+                Lane::Interactive
+            }
+            Self::Raft(_)
+            | Self::Heartbeat { .. }
+            | Self::HeartbeatAck { .. }
+            | Self::Presence
+            | Self::Resignation { .. }
+            | Self::SnapshotAck { .. }
+            | Self::SnapshotAbandoned(_)
+            | Self::Removal
+            | Self::VoteSynced(_) => Lane::Control,
         }
     }
 }

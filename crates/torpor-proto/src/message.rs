@@ -341,7 +341,8 @@ impl DataChunk {
 pub enum Lane {
     Interactive,
     Bulk,
-    /// For checks and lists of elections, which must not wait behind large appends.
+    /// For checks, lists of elections, the members' votes and timestamps, which must not wait behind large
+    /// appends or calls.
     Control,
     /// Between stores, for the region messages and calls of the event loop with this index.
     Worker(u8),
@@ -352,6 +353,7 @@ impl NodeMessage {
         match self {
             Self::Region(message) => message.get_lane(),
             Self::ToPlacement(message) => message.get_lane(),
+            Self::FromPlacement(message) => message.get_lane(),
             Self::Routed(routed) => routed.get_lane(),
             Self::Check(_) | Self::Elections(_) => Lane::Control,
             #[cfg(feature = "test-next-version")]
@@ -362,9 +364,28 @@ impl NodeMessage {
 }
 
 impl ToPlacement {
+    /// The batches that share a frame with timestamps also share their lane. The report keeps that
+    /// connection open to every member, so that a failover waits for no dial.
     pub fn get_lane(&self) -> Lane {
         match self {
             Self::Regions { reports, .. } if is_statistics_batch(reports) => Lane::Bulk,
+            Self::Regions { .. } | Self::Audit(_) => Lane::Interactive,
+            Self::Timestamps { .. }
+            | Self::Decisions { .. }
+            | Self::Stamps { .. }
+            | Self::Report(_)
+            | Self::LaggingStores(_) => Lane::Control,
+        }
+    }
+}
+
+impl FromPlacement {
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Self::Timestamps { .. }
+            | Self::Decisions { .. }
+            | Self::Stamps { .. }
+            | Self::Resuming => Lane::Control,
             _ => Lane::Interactive,
         }
     }

@@ -64,6 +64,10 @@ pub struct RegionReport {
 }
 
 impl RegionReport {
+    pub fn count_bytes(&self) -> usize {
+        size_of::<Self>() + self.descriptor.range.start.len() + self.descriptor.range.end.len()
+    }
+
     /// One region can have several retained copies on a store, which this key distinguishes.
     pub fn find_retained_start(&self) -> Option<Key> {
         self.is_retained.then(|| self.descriptor.range.start.clone())

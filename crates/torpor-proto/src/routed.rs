@@ -91,6 +91,7 @@ impl Routed {
     pub fn get_lane(&self) -> Lane {
         match &self.payload {
             RoutedPayload::ToPlacement(message) => message.get_lane(),
+            RoutedPayload::FromPlacement(message) => message.get_lane(),
             _ => Lane::Interactive,
         }
     }

@@ -154,7 +154,7 @@ impl SimulatedNetwork {
         if is_reordered {
             return Transit::Arrives(arrival + delay, packet);
         }
-        let lane_index = match packet.get_message().map(NodeMessage::get_lane) {
+        let lane_index = match packet.get_message().map(get_lane) {
             None | Some(Lane::Interactive | Lane::Worker(_)) => 0,
             Some(Lane::Bulk) => 1,
             Some(Lane::Control) => 2,
@@ -171,6 +171,13 @@ impl Packet {
             Payload::Message { message, .. } => Some(message),
             Payload::Refused { .. } | Payload::Reset => None,
         }
+    }
+}
+
+fn get_lane(message: &NodeMessage) -> Lane {
+    match message {
+        NodeMessage::Member(payload) => torpor_placement::classify_member_message(payload).0,
+        message => message.get_lane(),
     }
 }
 

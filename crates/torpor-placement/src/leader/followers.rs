@@ -33,8 +33,11 @@ struct Follower {
     /// When the newest acknowledged broadcasts were sent, in ascending order.
     broadcast_times: [RunningTime; MIN_ACKNOWLEDGED_BROADCASTS],
     matched_index: LogIndex,
-    /// When to assume that the appends in flight are lost, if the follower is behind.
-    retransmit_at: Option<RunningTime>,
+    /// When to assume that the appends in flight are lost, if the follower is behind. It must also have
+    /// acknowledged a later heartbeat than this one, which has followed them on their connection.
+    retransmit_at: Option<(RunningTime, u64)>,
+    /// How long its log syncs currently take. A copy of the appends would not hasten them.
+    sync_latency: Duration,
     snapshot: Option<SnapshotSender>,
 }
 
@@ -43,7 +46,13 @@ impl Follower {
         now < self.acknowledged_at + FOLLOWER_TIMEOUT
     }
 
-    fn repair_log(&mut self, now: RunningTime, raft: &mut RaftGroup, outbox: &mut Outbox) {
+    fn repair_log(
+        &mut self,
+        now: RunningTime,
+        last_sequence: u64,
+        raft: &mut RaftGroup,
+        outbox: &mut Outbox,
+    ) {
         let replica = to_replica_id(self.id);
         let matched_index = raft.get_matched_index(replica);
         if matched_index > self.matched_index {
@@ -60,11 +69,15 @@ impl Follower {
         } else if let Some(snapshot) = &mut self.snapshot {
             let chunks = snapshot.take_due_chunks(now);
             outbox.extend(chunks.map(|chunk| (self.id, Body::SnapshotChunk(chunk))));
-        } else if matched_index < raft.get_last_index()
-            && now >= *self.retransmit_at.get_or_insert(now + RETRANSMIT_INTERVAL)
-        {
-            raft.retransmit(replica);
-            self.retransmit_at = Some(now + RETRANSMIT_INTERVAL);
+        } else if matched_index < raft.get_last_index() {
+            let next_retransmission = (now + RETRANSMIT_INTERVAL, last_sequence);
+            let (time, sequence) = *self.retransmit_at.get_or_insert(next_retransmission);
+            if now >= time + self.sync_latency.min(FOLLOWER_TIMEOUT)
+                && self.acknowledged_sequence > sequence
+            {
+                raft.retransmit(replica);
+                self.retransmit_at = Some(next_retransmission);
+            }
         }
     }
 }
@@ -112,6 +125,7 @@ impl Followers {
                     broadcast_times: [now; MIN_ACKNOWLEDGED_BROADCASTS],
                     matched_index: LogIndex::default(),
                     retransmit_at: None,
+                    sync_latency: Duration::ZERO,
                     snapshot: None,
                 });
             }
@@ -213,7 +227,13 @@ impl Followers {
     }
 
     pub fn repair_logs(&mut self, now: RunningTime, raft: &mut RaftGroup, outbox: &mut Outbox) {
-        self.followers.iter_mut().for_each(|follower| follower.repair_log(now, raft, outbox));
+        for follower in &mut self.followers {
+            follower.repair_log(now, self.last_sequence, raft, outbox);
+        }
+    }
+
+    pub fn record_sync_latency(&mut self, id: NodeId, latency: Duration) {
+        self.find_follower_mut(id).into_iter().for_each(|it| it.sync_latency = latency);
     }
 
     /// `image` is the state at the applied position of `raft`.

@@ -6,7 +6,6 @@ use torpor_proto::placement::{RegionReport, is_statistics_batch};
 use torpor_raft::RaftGroup;
 
 use super::{Answer, JobQueue, Origin};
-use crate::batcher::count_report_bytes;
 use crate::counters::Counter;
 use crate::directory::{Directory, DirectoryCommand, RegionUpdate};
 use crate::message::BatchResult;
@@ -122,7 +121,7 @@ impl ReportPipeline {
             self.round.push(is_cut || known.record.is_fragment);
             let is_expanding = table.is_in_initial_page(&descriptor.range.start);
             cost += if is_expanding { PAGE_EXPANSION_COST } else { UPDATE_COST };
-            byte_count += count_report_bytes(report);
+            byte_count += report.count_bytes();
             updates.push(update);
         }
         updates

@@ -70,6 +70,8 @@ pub struct Member {
     /// Present exactly while `raft` is the leader.
     leadership: Option<Leadership>,
     batcher: Batcher,
+    /// When a follower last passed on an answer of its leader.
+    relayed_answer_time: Option<RunningTime>,
     pacer: OutputPacer,
     reads: Reads,
     safe_points: SafePoints,
@@ -137,6 +139,7 @@ impl Member {
             refusal_deadline: None,
             leadership: None,
             batcher: Batcher::new(config.incarnation),
+            relayed_answer_time: None,
             pacer: OutputPacer::new(config.tuning.placement_frame_cost),
             reads: Reads::default(),
             safe_points: SafePoints::default(),
@@ -253,7 +256,7 @@ impl Member {
             _ if self.has_unfinished_work => RunningTime::ZERO,
             Some(leadership) => leadership.get_deadline(self.raft.get_applied().index),
             None if self.hand_over_at.is_some() => RunningTime::MAX,
-            None => self.election.get_deadline(self.get_election_latencies()),
+            None => self.get_campaign_time(),
         };
         let send_time = self.batcher.find_send_time().unwrap_or(RunningTime::MAX);
         Some(self.pacer.adjust_timeout(self.clock.get_poll_time(deadline.min(send_time))))
@@ -321,9 +324,14 @@ impl Member {
     /// One cut link deposes no leader, so the other follower relays. A store may reach only this member.
     fn send_batches(&mut self) {
         let (now, term, leader) = (self.clock.running, self.get_term(), self.get_leader());
-        for (id, request) in self.batcher.take_due_batches(now, term, leader) {
+        let is_direct = self.is_leader_answering() && !self.is_leader_late();
+        let is_path_working = is_direct
+            || self
+                .relayed_answer_time
+                .is_some_and(|it| now < it + self.config.tuning.election_timeout);
+        for (id, request) in self.batcher.take_due_batches(now, (term, leader), is_path_working) {
             self.counters.add(Counter::BatchesSent, 1);
-            if !self.is_leader_answering() || self.is_leader_late() {
+            if !is_direct {
                 for voter in self.peer_samples.voters.into_iter().filter(|it| Some(*it) != leader) {
                     self.outbox.push((voter, Body::Batch { id, request: request.clone() }));
                 }

@@ -3,14 +3,14 @@
 use std::mem;
 use std::time::Duration;
 
-use torpor_proto::message::NodeMessage;
+use torpor_proto::message::{Lane, NodeMessage};
 use torpor_proto::raft::{LogPosition, RaftBody, RaftMessage};
 use torpor_proto::region::MovePhase;
 use torpor_proto::stamp::WitnessEpoch;
 use torpor_proto::{NodeId, Term, codec};
 
 use super::Member;
-use crate::clock::PeerSample;
+use crate::clock::{PeerSample, RunningTime};
 use crate::config::to_replica_id;
 use crate::counters::Counter;
 use crate::election::ElectionLatencies;
@@ -60,7 +60,10 @@ impl Member {
             self.peer_samples.record_relayed(voter, PeerSample { unix_ms, ..sample });
         }
         self.handle_outage(outage);
-        self.links.handle_report(self.clock.running, from, link);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.followers.record_sync_latency(from, sync_latency);
+        }
+        self.links.handle_report(self.clock.running, from, link, body.get_lane());
         if !self.is_leader() && self.is_leader_answering() {
             self.heard_stores.extend(&heard_stores);
         }
@@ -71,7 +74,7 @@ impl Member {
         let is_admitted = election.is_none_or(|election| self.admit_leader(from, election));
         if self.get_term() > previous_term {
             (self.leadership, self.certification_leader) = (None, None);
-            self.election.restart_election(self.clock.running);
+            self.election.handle_new_term(self.clock.running);
         }
         self.has_seen_live_timeline |=
             has_seen_live_timeline && self.state.directory.membership.has_member(from);
@@ -117,6 +120,9 @@ impl Member {
             }
             (Body::Resignation { leader, term }, None) => self.handle_resignation(leader, term),
             (Body::BatchResult { id, result }, _) => {
+                if self.get_leader() != Some(from) {
+                    self.relayed_answer_time = Some(now);
+                }
                 self.batcher.handle_result(now, id, result, &mut self.actions, &mut self.outbox);
             }
             (Body::Read { id, request }, _) => self.handle_peer_read(from, id, &request),
@@ -205,7 +211,7 @@ impl Member {
         self.raft.handle_message(to_replica_id(from), message);
         if self.get_term() > previous_term {
             self.leadership = None;
-            self.election.restart_election(now);
+            self.election.handle_new_term(now);
         }
         if is_from_shorter_log {
             self.election.advance_campaign_time(now);
@@ -220,6 +226,7 @@ impl Member {
             );
             self.leadership = Some(leadership);
             self.log_syncs = Default::default();
+            self.election.handle_win();
             self.counters.add(Counter::ElectionsWon, 1);
         }
     }
@@ -254,10 +261,8 @@ impl Member {
             {
                 self.resign_leadership();
             }
-        } else if self.hand_over_at.is_none()
-            && now >= self.election.get_deadline(self.get_election_latencies())
-        {
-            self.election.restart_election(now);
+        } else if self.hand_over_at.is_none() && now >= self.get_campaign_time() {
+            self.election.handle_campaign(now);
             if !self.lacks_safe_epoch() {
                 self.raft.campaign();
                 self.counters.add(Counter::Campaigns, 1);
@@ -343,20 +348,26 @@ impl Member {
             && latencies.all(|latency| latency < own_latency / 4)
     }
 
-    pub(super) fn get_election_latencies(&self) -> ElectionLatencies {
-        let latencies = self.peer_samples.get_sync_latencies(self.clock.monotonic, MAX_SAMPLE_AGE);
-        ElectionLatencies {
-            own_sync: self.log.get_sync_latency(self.clock.running),
-            fastest_peer_sync: latencies.min().unwrap_or_default(),
-            fastest_round_trip: self.links.get_fastest_round_trip(self.clock.running),
+    /// No campaign is repeated while no peer is heard, since it could not succeed.
+    pub(super) fn get_campaign_time(&self) -> RunningTime {
+        let now = self.clock.running;
+        if self.election.has_ignored_campaign() && !self.links.has_live_link(now) {
+            return RunningTime::MAX;
         }
+        let latencies = self.peer_samples.get_sync_latencies(self.clock.monotonic, MAX_SAMPLE_AGE);
+        self.election.get_deadline(ElectionLatencies {
+            own_sync: self.log.get_sync_latency(now),
+            fastest_peer_sync: latencies.min().unwrap_or_default(),
+            fastest_round_trip: self.links.get_fastest_round_trip(now),
+        })
     }
 
     pub(super) fn send_messages(&mut self) {
         let now = self.clock.running;
         for peer in self.list_peers().chain(self.list_unknown_peers()) {
             let deadline = self.presence_deadlines.entry(peer).or_default();
-            let has_message = self.outbox.iter().any(|(to, _)| *to == peer);
+            let has_message = (self.outbox.iter())
+                .any(|(to, body)| *to == peer && body.get_lane() == Lane::Control);
             if !has_message && now >= *deadline {
                 self.outbox.push((peer, Body::Presence));
             }

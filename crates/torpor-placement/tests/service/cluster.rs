@@ -344,7 +344,7 @@ impl Cluster {
         let node = self.get_node(from);
         match action {
             Action::Send { to, message: NodeMessage::Member(payload), lane } => {
-                if lane == Lane::Interactive {
+                if lane != Lane::Bulk {
                     self.max_interactive_message_bytes =
                         self.max_interactive_message_bytes.max(payload.len());
                 }

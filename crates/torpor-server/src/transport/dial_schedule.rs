@@ -36,8 +36,13 @@ enum Phase {
     #[default]
     Answered,
     /// Every lane may be dialed until `probe_time`.
-    Dialing { probe_time: MonotonicTime },
-    Probing { probe_time: MonotonicTime, interval: Duration },
+    Dialing {
+        probe_time: MonotonicTime,
+    },
+    Probing {
+        probe_time: MonotonicTime,
+        interval: Duration,
+    },
 }
 
 #[derive(Default)]
@@ -126,10 +131,14 @@ mod tests {
 
     #[test]
     fn silent_peer_is_probed_on_one_lane_with_backoff() {
-        let list_times =
-            |importance, duration_ms| list_dial_times_ms(&mut DialSchedule::default(), importance, duration_ms);
+        let list_times = |importance, duration_ms| {
+            list_dial_times_ms(&mut DialSchedule::default(), importance, duration_ms)
+        };
         assert_eq!(list_times(PeerImportance::Essential, 1500), [0, 0, 0, 0, 250, 650, 1050, 1450]);
-        assert_eq!(list_times(PeerImportance::Optional, 5000), [0, 0, 0, 0, 250, 750, 1750, 3350, 4950]);
+        assert_eq!(
+            list_times(PeerImportance::Optional, 5000),
+            [0, 0, 0, 0, 250, 750, 1750, 3350, 4950]
+        );
     }
 
     #[test]
@@ -147,7 +156,11 @@ mod tests {
         let mut schedule = DialSchedule::default();
         let dials = (0..1000).flat_map(|time_ms| {
             schedule.handle_connection();
-            schedule.take_due_lanes(MonotonicTime(1000 * time_ms), &LANES[..1], PeerImportance::Essential)
+            schedule.take_due_lanes(
+                MonotonicTime(1000 * time_ms),
+                &LANES[..1],
+                PeerImportance::Essential,
+            )
         });
         assert_eq!(dials.count(), 4);
     }

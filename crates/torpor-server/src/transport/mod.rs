@@ -180,7 +180,8 @@ impl Transport {
         let mut links = self.links.write();
         let links = links.entry(peer).or_default();
         find_link(links).unwrap_or_else(|| {
-            let dialer = links.first().map_or_else(|| Dialer::start(self, peer), |it| it.dialer.clone());
+            let dialer =
+                links.first().map_or_else(|| Dialer::start(self, peer), |it| it.dialer.clone());
             let link = Arc::new(Link::new(self.clone(), peer, lane, dialer));
             links.push(link.clone());
             link
@@ -391,7 +392,10 @@ impl Transport {
             tokio::time::sleep(period).await;
             let peers = Vec::from_iter(self.links.read().keys().copied());
             let lost_peers = peers.into_iter().filter(|peer| {
-                !self.list_links(*peer).iter().any(|it| it.has_working_connection() || it.needs_dial())
+                !self
+                    .list_links(*peer)
+                    .iter()
+                    .any(|it| it.has_working_connection() || it.needs_dial())
                     && self.topology.find_peer_address(*peer).is_some()
             });
             if let Some(peer) = lost_peers.min_by_key(|peer| (*peer <= previous_peer, *peer)) {

@@ -64,7 +64,10 @@ impl TestNode {
             Arc::default(),
             TransportThreads {
                 // Each test then covers links with and without an event loop.
-                event_loops: Vec::from_iter((node == 2).then(|| EventLoop::start_group(1, Arc::default()).unwrap().remove(0))),
+                event_loops: Vec::from_iter(
+                    (node == 2)
+                        .then(|| EventLoop::start_group(1, Arc::default()).unwrap().remove(0)),
+                ),
                 control_runtime: Handle::current(),
                 runtime: Handle::current(),
             },

@@ -11,7 +11,7 @@ mod relay_choice;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use torpor_flow::FrameRateLimit;
+use torpor_flow::{FrameRateLimit, LastTry};
 use torpor_proto::message::{NodeMessage, QueryId};
 use torpor_proto::placement::{
     BatchId, Decision, DecisionRequest, MAX_BATCH_LENGTH, StoreReport, ToPlacement,
@@ -204,7 +204,7 @@ impl PlacementClient {
         output: &mut Output,
     ) {
         let Some(batch) = self.certifications.back_mut() else { return };
-        if has_sent_batch && batch.try_count == 0 {
+        if has_sent_batch && batch.try_count == 0 && !batch.is_withheld {
             batch.retry_at = now;
         }
         if now >= batch.retry_at
@@ -230,20 +230,28 @@ impl PlacementClient {
         }
     }
 
-    /// Sends `message` on the path that serves the timestamps.
+    /// Sends `message` on the path that serves the timestamps. Returns false if the budget refuses it.
     pub fn send_region_reports(
-        &self,
-        message: ToPlacement,
+        &mut self,
+        now: MonotonicTime,
+        message: &ToPlacement,
+        last_try: &mut LastTry<NodeId>,
         needs_retry_relays: bool,
         output: &mut Output,
-    ) {
+    ) -> bool {
+        if !self.choice.admit_try(now, message, last_try) {
+            return false;
+        }
         for &relay in self.choice.retry_relays.iter().filter(|_| needs_retry_relays) {
             output.send(relay, wrap_for_relay(message.clone()));
         }
         match self.choice.relay_choice.find_relay() {
-            Some(relay) => output.send(relay, wrap_for_relay(message)),
-            None => output.send(self.get_current_member(), NodeMessage::ToPlacement(message)),
+            Some(relay) => output.send(relay, wrap_for_relay(message.clone())),
+            None => {
+                output.send(self.get_current_member(), NodeMessage::ToPlacement(message.clone()))
+            }
         }
+        true
     }
 
     pub fn send_report(&mut self, report: StoreReport, output: &mut Output) {
@@ -291,7 +299,9 @@ impl PlacementClient {
             output.counters.increment(Counter::RelayFailovers);
         }
         let Batch { waiters, created_at, .. } = batch?;
-        self.choice.slowness.record_latency(now - MonotonicTime(0), now - created_at);
+        self.choice.record_timestamps(now, now - created_at);
+        self.decision_batches.iter_mut().for_each(|batch| batch.handle_timestamps(now));
+        self.certifications.iter_mut().for_each(|batch| batch.handle_timestamps(now));
         for &waiter in &waiters {
             match waiter {
                 TimestampWaiter::Worker { worker_index, count } => {
@@ -421,6 +431,11 @@ impl PlacementClient {
 
     fn get_current_member(&self) -> NodeId {
         self.choice.members[self.choice.current_index]
+    }
+
+    #[cfg(test)]
+    pub fn record_working_path(&mut self, now: MonotonicTime) {
+        self.choice.record_timestamps(now, Duration::ZERO);
     }
 
     pub fn take_batch_id(&mut self) -> BatchId {

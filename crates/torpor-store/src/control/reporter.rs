@@ -5,8 +5,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use torpor_flow::LastTry;
 use torpor_proto::placement::{BatchId, RegionReport, ToPlacement};
-use torpor_proto::{Key, MonotonicTime, RegionId};
+use torpor_proto::{Key, MonotonicTime, NodeId, RegionId};
 
 use super::Output;
 use super::placement_client::PlacementClient;
@@ -43,10 +44,21 @@ struct SendPolicy {
 
 struct Batch {
     id: BatchId,
-    reports: Vec<RegionReport>,
+    /// A [`ToPlacement::Regions`].
+    message: ToPlacement,
+    last_try: LastTry<NodeId>,
     retry_at: MonotonicTime,
     retry_interval: Duration,
     is_sent: bool,
+}
+
+impl Batch {
+    fn get_reports(&self) -> &[RegionReport] {
+        let ToPlacement::Regions { reports, .. } = &self.message else {
+            unreachable!("batch {:?} holds no reports", self.id)
+        };
+        reports
+    }
 }
 
 #[derive(Default)]
@@ -76,19 +88,33 @@ impl ReportQueue {
         output: &mut Output,
     ) {
         let capacity = MAX_REPORTS_IN_FLIGHT
-            - self.batches.iter().map(|batch| batch.reports.len()).sum::<usize>();
+            - self.batches.iter().map(|batch| batch.get_reports().len()).sum::<usize>();
         if self.batches.len() < policy.max_batch_count && capacity > 0 && !self.reports.is_empty() {
             let reports = std::iter::from_fn(|| self.reports.pop_first()).take(capacity);
             let reports = reports.map(|(_, report)| report).collect();
             let (id, retry_interval) = (placement.take_batch_id(), policy.min_retry_interval);
-            self.batches.push(Batch { id, reports, retry_at: now, retry_interval, is_sent: false });
+            let (message, last_try) = (ToPlacement::Regions { id, reports }, LastTry::default());
+            self.batches.push(Batch {
+                id,
+                message,
+                last_try,
+                retry_at: now,
+                retry_interval,
+                is_sent: false,
+            });
         }
         for batch in self.batches.iter_mut().filter(|batch| now >= batch.retry_at) {
-            batch.retry_at = now + batch.retry_interval;
-            batch.retry_interval = (2 * batch.retry_interval).min(policy.max_retry_interval);
-            let message = ToPlacement::Regions { id: batch.id, reports: batch.reports.clone() };
-            let is_retry = std::mem::replace(&mut batch.is_sent, true);
-            placement.send_region_reports(message, is_retry && policy.is_retry_relayed, output);
+            let is_relayed = batch.is_sent && policy.is_retry_relayed;
+            if placement.send_region_reports(
+                now,
+                &batch.message,
+                &mut batch.last_try,
+                is_relayed,
+                output,
+            ) {
+                (batch.retry_at, batch.is_sent) = (now + batch.retry_interval, true);
+                batch.retry_interval = (2 * batch.retry_interval).min(policy.max_retry_interval);
+            }
         }
     }
 
@@ -138,7 +164,7 @@ impl Reporter {
         let batch = self.descriptors.remove_batch(id).or_else(|| self.statistics.remove_batch(id));
         let Some(batch) = batch else { return };
         let mut answers = BTreeMap::<usize, Vec<_>>::new();
-        for (report, is_removed) in batch.reports.into_iter().zip(is_removed) {
+        for (report, is_removed) in batch.get_reports().iter().zip(is_removed) {
             let (region, epoch) = (report.descriptor.id, report.descriptor.epoch);
             let (replica, retained_start) = (report.replica, report.find_retained_start());
             let answer = ReportAnswer { region, replica, epoch, retained_start, is_removed };
@@ -200,6 +226,18 @@ mod tests {
     }
 
     #[test]
+    fn reports_are_not_repeated_at_their_rate_while_no_timestamp_arrives() {
+        let config = StoreConfig::create_for_test();
+        let (mut reporter, mut placement) = (Reporter::default(), PlacementClient::new(&config));
+        (0..5000).for_each(|id| reporter.add_report(create_report(id, None)));
+        let mut output = Output::default();
+        for time_ms in (0..10_000).step_by(100) {
+            reporter.flush(MonotonicTime(1000 * time_ms), &mut placement, &mut output);
+        }
+        assert_eq!(output.actions.len(), 1);
+    }
+
+    #[test]
     fn unanswered_statistics_back_off_and_delay_no_descriptor_or_split() {
         let config = StoreConfig::create_for_test();
         let (mut reporter, mut placement) = (Reporter::default(), PlacementClient::new(&config));
@@ -211,6 +249,7 @@ mod tests {
                 reporter.add_report(create_report(4001, create_statistics(Some("key".into()))));
             }
             let mut output = Output::default();
+            placement.record_working_path(MonotonicTime(1000 * time_ms));
             reporter.flush(MonotonicTime(1000 * time_ms), &mut placement, &mut output);
             for action in output.actions {
                 let ControlAction::Send { message: NodeMessage::ToPlacement(message), .. } = action

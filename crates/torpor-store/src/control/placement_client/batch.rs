@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use torpor_flow::SLOW_LATENCY;
-use torpor_proto::MonotonicTime;
+use torpor_flow::{LastTry, SLOW_LATENCY};
 use torpor_proto::placement::{BatchId, ToPlacement};
+use torpor_proto::{MonotonicTime, NodeId};
 
 pub(super) struct Batch<Waiter> {
     pub id: BatchId,
@@ -15,6 +15,9 @@ pub(super) struct Batch<Waiter> {
     pub try_count: usize,
     /// The member of the latest try.
     pub member_index: usize,
+    pub last_try: LastTry<NodeId>,
+    /// The budget has refused its latest try.
+    pub is_withheld: bool,
 }
 
 impl<Waiter> Batch<Waiter> {
@@ -24,7 +27,24 @@ impl<Waiter> Batch<Waiter> {
         waiters: Vec<Waiter>,
         now: MonotonicTime,
     ) -> Self {
-        Self { id, message, waiters, created_at: now, retry_at: now, try_count: 0, member_index: 0 }
+        Self {
+            id,
+            message,
+            waiters,
+            created_at: now,
+            retry_at: now,
+            try_count: 0,
+            member_index: 0,
+            last_try: LastTry::default(),
+            is_withheld: false,
+        }
+    }
+
+    /// The answer may have shown a path that this batch has not taken.
+    pub fn handle_timestamps(&mut self, now: MonotonicTime) {
+        if self.is_withheld {
+            self.retry_at = now;
+        }
     }
 
     /// Only the first try ends early, so that a batch does not cycle fast when all members refuse.

@@ -1,11 +1,15 @@
 //! Chooses the member that batches go to, and sends each try of a batch.
+//!
+//! The oldest batch of timestamps is the store's probe: it is small, and is repeated until it is answered.
+//! Any other batch takes once each path that has answered a probe, and further tries draw on a budget.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use torpor_flow::SlownessDetector;
+use torpor_flow::{LastTry, REQUEST_LIFETIME, ResendBudget, SlownessDetector};
 use torpor_proto::message::NodeMessage;
-use torpor_proto::placement::{BatchId, ToPlacement};
+use torpor_proto::placement::{BatchId, RegionReport, ToPlacement};
+use torpor_proto::stamp::Observation;
 use torpor_proto::{MonotonicTime, NodeId};
 
 use super::batch::{Batch, PathProbe};
@@ -32,11 +36,40 @@ pub(super) struct MemberChoice {
     probe_count: usize,
     /// Of the batches of timestamps, whichever member answered.
     pub slowness: SlownessDetector,
+    /// When a batch of timestamps was last answered, and the first hop of the new batches from then on.
+    working_path: Option<(MonotonicTime, NodeId)>,
+    budget: ResendBudget,
 }
 
 impl MemberChoice {
     pub fn new(members: Vec<NodeId>) -> Self {
         Self { members, ..Self::default() }
+    }
+
+    /// Returns the relay, or else the member, to which a new batch goes.
+    pub fn get_first_hop(&self) -> NodeId {
+        self.relay_choice.find_relay().unwrap_or(self.members[self.current_index])
+    }
+
+    pub fn record_timestamps(&mut self, now: MonotonicTime, latency: Duration) {
+        self.slowness.record_latency(now - MonotonicTime(0), latency);
+        self.working_path = Some((now, self.get_first_hop()));
+    }
+
+    /// Returns whether `message`, which is not a request for timestamps, may be sent.
+    pub fn admit_try(
+        &mut self,
+        now: MonotonicTime,
+        message: &ToPlacement,
+        last_try: &mut LastTry<NodeId>,
+    ) -> bool {
+        let path = self.find_working_path(now);
+        self.budget.admit_try(now - MonotonicTime(0), path, last_try, count_bytes(message))
+    }
+
+    fn find_working_path(&self, now: MonotonicTime) -> Option<NodeId> {
+        let (answered_at, hop) = self.working_path?;
+        (now - answered_at < REQUEST_LIFETIME && hop == self.get_first_hop()).then_some(hop)
     }
 
     pub fn send<Waiter>(
@@ -48,11 +81,20 @@ impl MemberChoice {
         if now < batch.retry_at {
             return;
         }
-        // A batch tries the members in its own cycle. The answers to other batches reset the current
-        // member, and could otherwise send every retry to the same failed one.
-        batch.member_index = match batch.try_count {
-            0 => self.current_index,
-            _ => (batch.member_index + 1) % self.members.len(),
+        let is_timestamp_batch = matches!(batch.message, ToPlacement::Timestamps { .. });
+        let previous_try = batch.last_try;
+        batch.is_withheld =
+            !is_timestamp_batch && !self.admit_try(now, &batch.message, &mut batch.last_try);
+        if batch.is_withheld {
+            batch.retry_at = now + MEMBER_TIMEOUT;
+            return;
+        }
+        // A speculative try goes to the next member of the batch's own cycle. The answers to other batches
+        // reset the current member, and could otherwise send every retry to the same failed one.
+        let is_on_current_path = batch.try_count == 0 || batch.last_try != previous_try;
+        batch.member_index = match is_on_current_path {
+            true => self.current_index,
+            false => (batch.member_index + 1) % self.members.len(),
         };
         batch.try_count += 1;
         batch.retry_at = now + MEMBER_TIMEOUT;
@@ -62,7 +104,6 @@ impl MemberChoice {
             }
             batch.retry_at = self.shared_retry_at;
         }
-        let is_timestamp_batch = matches!(batch.message, ToPlacement::Timestamps { .. });
         let (counter, probe_index) = if is_timestamp_batch {
             // A long round trip outlasts a few tries, and must not send the decisions to a failed member.
             if batch.try_count > self.members.len() {
@@ -79,7 +120,7 @@ impl MemberChoice {
         for &relay in self.retry_relays.iter().filter(|_| batch.try_count > 1) {
             output.send(relay, wrap_for_relay(batch.message.clone()));
         }
-        let relay = self.relay_choice.find_relay().filter(|_| batch.try_count == 1);
+        let relay = self.relay_choice.find_relay().filter(|_| is_on_current_path);
         let probed_relays = match is_timestamp_batch && batch.try_count == 1 {
             true => self.relay_choice.start_probe(now, batch.id),
             false => [None; 2],
@@ -127,5 +168,17 @@ impl MemberChoice {
 
     pub fn find_index(&self, node: NodeId) -> Option<usize> {
         self.members.iter().position(|member| *member == node)
+    }
+}
+
+/// Returns about the size of a batch.
+fn count_bytes(message: &ToPlacement) -> usize {
+    match message {
+        ToPlacement::Decisions { requests, finalized, .. } => {
+            size_of_val(&requests[..]) + size_of_val(&finalized[..])
+        }
+        ToPlacement::Regions { reports, .. } => reports.iter().map(RegionReport::count_bytes).sum(),
+        ToPlacement::Stamps { stamps, .. } => stamps.iter().map(Observation::count_bytes).sum(),
+        _ => 0,
     }
 }
