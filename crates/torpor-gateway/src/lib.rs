@@ -6,7 +6,6 @@ mod coordinator;
 mod lease;
 mod parts;
 mod registry;
-mod topology_relay;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -19,16 +18,16 @@ use parking_lot::{Mutex, RwLock};
 use torpor_flow::{Cost, WorkClass};
 use torpor_proto::feed::{FeedFrame, FeedPoll};
 use torpor_proto::inspection::Inspection;
-use torpor_proto::placement::{Decision, DecisionRequest, PlacementRequest, Topology};
+use torpor_proto::placement::{Decision, DecisionRequest, Topology};
 use torpor_proto::request::{RegionRequest, Reply, Request, Response};
 use torpor_proto::txn::AttemptId;
 use torpor_proto::{Error, MonotonicTime, NodeId, RegionId, Timestamp, TxnId};
 use torpor_routing::{
-    AsyncWindow, CallError, Location, Network, RouteServer, Router, expect_response, run_until,
+    AsyncWindow, CallError, Location, Network, PlacementRelay, RouteServer, Router,
+    expect_response, run_until,
 };
 
 use self::registry::Registry;
-use self::topology_relay::TopologyRelay;
 
 /// How long a store waits for the node to which it forwards a request.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
@@ -97,7 +96,7 @@ pub struct Gateway<H> {
 struct Shared<H> {
     router: Router<GatewayNetwork<H>>,
     route_server: RouteServer,
-    topology_relay: TopologyRelay,
+    placement_relay: Arc<PlacementRelay>,
     registry: Mutex<Registry>,
     coordination_window: AsyncWindow,
     bulk_coordination_window: AsyncWindow,
@@ -125,7 +124,7 @@ impl<H: Host> Gateway<H> {
             Shared {
                 router: Router::with_location(network, location, topology),
                 route_server: RouteServer::new(store),
-                topology_relay: TopologyRelay::default(),
+                placement_relay: PlacementRelay::new(FORWARD_TIMEOUT),
                 registry: Mutex::default(),
                 coordination_window: AsyncWindow::new(window_size, WorkClass::Write),
                 bulk_coordination_window: AsyncWindow::new(window_size, WorkClass::BulkWrite),
@@ -192,13 +191,9 @@ impl<H: Host> Gateway<H> {
             Request::GetTimestamp => {
                 async { self.fetch_timestamp().await.map(Response::Timestamp) }.boxed()
             }
-            Request::Placement(request) if *request == PlacementRequest::GetTopology => {
-                self.shared.topology_relay.fetch_topology(router).boxed()
+            Request::Placement(request) => {
+                self.shared.placement_relay.relay_request(router, *request).boxed()
             }
-            Request::Placement(request) => router
-                .call_placement(*request, FORWARD_TIMEOUT)
-                .map(|result| result.map(|response| Response::Placement(response.into())))
-                .boxed(),
             Request::GetRoutes(request) => (self.shared.route_server)
                 .serve_request(router, *request, |load| self.get_host().spawn(load))
                 .map(|result| result.map(|response| Response::Placement(response.into())))

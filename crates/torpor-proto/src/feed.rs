@@ -149,6 +149,7 @@ pub struct FeedFrame {
     pub batches: Vec<FeedBatch>,
     /// These regions have left any other group, and follow this one from now on. They have no
     /// unsent change at or below the group's resolved timestamp, in this frame or a later one.
+    /// An entry without regions marks a group as *current*: no other replica of its regions is ahead.
     pub joined: Vec<(GroupId, Vec<RegionId>)>,
     /// The resolved timestamp of every group that has members.
     pub groups: Vec<(GroupId, Timestamp)>,

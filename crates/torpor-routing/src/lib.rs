@@ -20,9 +20,9 @@ pub use request_ts::choose_request_ts;
 pub use router::{
     CommitRequest, DISCOVERY_INTERVAL, DeletePrefixOptions, DeletionCounts, Freshness, GetResult,
     Location, MAX_PARALLEL_PARTS, MAX_PING_DELAY, MAX_TRANSFER_DURATION, MIN_DEFERRED_PING_DELAY,
-    MultiGetResult, Path, PeerCalls, PingBudget, ReadOptions, RegionInfo, Reservation,
-    ReservedWriter, Retry, RetryPolicy, RouteServer, Router, Routes, SLOW_LINK_LIFETIME, Scan,
-    ScanPage, ScanRow, Target, get_step_timeout,
+    MultiGetResult, Path, PeerCalls, PingBudget, PlacementRelay, ReadOptions, RegionInfo,
+    Reservation, ReservedWriter, Retry, RetryPolicy, RouteServer, Router, Routes,
+    SLOW_LINK_LIFETIME, Scan, ScanPage, ScanRow, Target, get_step_timeout,
 };
 use torpor_proto::route_page;
 pub use transaction::Transaction;

@@ -2,6 +2,7 @@
 //!
 //! A span that stalls is *hedged*: it is also subscribed at its other replicas. The first that
 //! advances is kept. The preferred replica stays subscribed, and takes over once it keeps up.
+//! A group is not hedged while its store says that no other replica is ahead.
 
 use std::time::Duration;
 
@@ -187,7 +188,13 @@ impl Frontier {
 
     /// A replica that missed a move or a split stalls without calling the route stale, and it can be
     /// the only one that the consumer reaches. So the routes of stalled spans are checked in turn.
+    ///
+    /// No check starts while another is waiting. So if the directory does not answer, as without a
+    /// leader, one small request probes it.
     fn check_stalled_routes(&mut self) {
+        if self.has_route_load || !self.route_checks.ids.is_empty() {
+            return;
+        }
         let mut stalled_spans = Vec::new();
         while stalled_spans.len() < MAX_STALL_ROUTE_CHECKS
             && let Some(id) = self.hedged_spans.pop_next()
@@ -318,7 +325,11 @@ impl Frontier {
         for stream in self.streams.values_mut() {
             let lagging_stall_ticks = get_group_stall_ticks(stream);
             let stall_ticks = lagging_stall_ticks.max(STALL_TICKS + get_election_ticks(stream));
+            let is_answering = !stream.is_down && stream.silent_ticks < SILENCE_TICKS;
             for group in stream.groups.values_mut().filter(|group| !group.is_stalled) {
+                if group.is_current && is_answering {
+                    continue;
+                }
                 let (tick, member_count) = group.election_progress;
                 if group.members.len() + MIN_ELECTED_REGIONS <= member_count {
                     group.election_progress = (self.tick, group.members.len());

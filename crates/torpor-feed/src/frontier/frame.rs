@@ -68,7 +68,9 @@ impl Frontier {
         }
         // A region leaves its old group before that advances, and joins the new one after.
         let mut joined_slots = Vec::new();
+        let mut current_groups = Vec::new();
         for (group, regions) in frame.joined {
+            current_groups.extend(regions.is_empty().then_some(group));
             for chunk in regions.chunks(BATCH_LENGTH) {
                 self.spans.prefetch_regions(chunk.iter().copied());
                 for region in chunk {
@@ -92,7 +94,10 @@ impl Frontier {
             },
         );
         let groups = &mut self.get_stream_mut(store).groups;
-        groups.retain(|_, group| group.is_reported || !group.members.is_empty());
+        groups.retain(|id, group| {
+            group.is_current = current_groups.contains(id);
+            group.is_reported || !group.members.is_empty()
+        });
         Ok(())
     }
 

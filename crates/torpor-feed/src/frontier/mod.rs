@@ -72,6 +72,8 @@ pub(super) struct Frontier {
     too_old_slots: FxHashMap<(SpanId, usize), Timestamp>,
     /// The spans whose routes may be stale.
     route_checks: SpanRing,
+    /// Whether routes are being loaded, as of the latest call of `take_route_requests`.
+    has_route_load: bool,
     /// The hedged spans, until they are seen to advance.
     hedged_spans: SpanRing,
     /// The ceilings of the latest ticks, the oldest first.
@@ -113,6 +115,7 @@ impl Frontier {
             dropped_slots: VecDeque::new(),
             too_old_slots: FxHashMap::default(),
             route_checks: SpanRing::default(),
+            has_route_load: false,
             hedged_spans: SpanRing::default(),
             recent_ceilings: VecDeque::new(),
             next_group_number: 1,

@@ -26,6 +26,7 @@ impl Frontier {
             .chain(checked_spans.map(|id| self.spans[id].get_range()))
             .filter(|range| !loading.contains(&range.start));
         let mut ranges = Vec::from_iter(ranges.take(MAX_ROUTE_RANGES));
+        self.has_route_load = !loading.is_empty() || !ranges.is_empty();
         ranges.sort_unstable_by(|left, right| left.start.cmp(&right.start));
         ranges
     }

@@ -293,6 +293,8 @@ pub(super) struct Group {
     pub is_stalled: bool,
     /// Whether the latest frame gave its timestamp.
     pub is_reported: bool,
+    /// By the latest frame, no other replica of its members is ahead.
+    pub is_current: bool,
     pub members: SpanSet,
     pub follower_count: usize,
     /// The members to examine when the group advances: those that do not follow it yet, and

@@ -21,6 +21,7 @@ use torpor_proto::timeline::{HistoryPosition, TimelineStatus};
 use torpor_proto::{Error, Key, KeyRange, MonotonicTime, NodeId, RegionId, Timestamp};
 
 use super::health::SILENCE_TIMEOUT;
+use super::hedge::HEDGE_INTERVAL;
 use super::{Hedging, Path, Retry, Router};
 use crate::Network;
 use crate::expect_response;
@@ -245,13 +246,28 @@ impl<N: Network> Router<N> {
         request: &PlacementRequest,
         retry: &mut Retry,
     ) -> Result<PlacementResponse, Error> {
-        let build_request = || Request::Placement(Box::new(request.clone()));
         let mut candidates = self.list_candidates(request);
         self.demote_slow_nodes(&mut candidates);
+        self.call_candidates(candidates, request, retry).await
+    }
+
+    /// Sends `request` to the first of `candidates` that serves it. A store among them relays it.
+    pub(super) async fn call_candidates(
+        &self,
+        mut candidates: Vec<NodeId>,
+        request: &PlacementRequest,
+        retry: &mut Retry,
+    ) -> Result<PlacementResponse, Error> {
+        let build_request = || Request::Placement(Box::new(request.clone()));
+        let (network, start_time) = (self.get_network(), self.get_network().now());
         loop {
+            // Every caller meets the same refusals, so their passes slow down during an outage.
+            let next_pass_time =
+                network.now() + ((network.now() - start_time) / 2).min(2 * HEDGE_INTERVAL);
             if let Some(response) = self.run_pass(&candidates, retry, &build_request).await? {
                 return expect_response!(response, Response::Placement).map(|response| *response);
             }
+            network.sleep_until(next_pass_time.min(retry.deadline)).await;
             // The failed tries reload the topology, which can show that members were replaced.
             let topology = self.get_topology();
             // A relay that has failed would delay every pass by its timeout.
@@ -263,18 +279,6 @@ impl<N: Network> Router<N> {
                 candidates = self.list_candidates(request);
             }
         }
-    }
-
-    /// Sends `request` to the first of `candidates` that answers. A store among them relays it.
-    pub(super) async fn call_candidates(
-        &self,
-        candidates: &[NodeId],
-        request: &PlacementRequest,
-        retry: &mut Retry,
-    ) -> Result<PlacementResponse, Error> {
-        let build_request = || Request::Placement(Box::new(request.clone()));
-        let response = self.call_any_node(candidates, retry, build_request).await?;
-        expect_response!(response, Response::Placement).map(|response| *response)
     }
 
     pub(super) fn list_candidates(&self, request: &PlacementRequest) -> Vec<NodeId> {
@@ -296,7 +300,7 @@ impl<N: Network> Router<N> {
             None => self.list_nearest(NodeRole::Placement),
         };
         // A client that is cut from one member can be cut from all, and a store relays the request.
-        // A store never asks another to relay, so no request travels in a cycle.
+        // A relay asks only members, so no request travels in a cycle.
         if !self.shared.nodes.is_in_store()
             && let Some(store) = self.shared.nodes.find_answering_store()
         {

@@ -205,8 +205,8 @@ fn cold_clients_find_their_routes_without_any_member() {
 }
 
 #[test]
-fn late_topology_is_hedged_less_often_in_a_large_cluster() {
-    for (node_count, expected_hedge_counts) in [(30, 48..=60), (300, 1..=15)] {
+fn late_topology_is_hedged_once_at_each_node_and_later_in_a_large_cluster() {
+    for (node_count, expected_early_counts) in [(30, 12..=15), (300, 0..=1)] {
         run_test(0, 10, async move |cluster| {
             let (gateway, mut topology) =
                 (cluster.get_gateway(NodeId(1)), cluster.lock().model.get_topology());
@@ -216,13 +216,23 @@ fn late_topology_is_hedged_less_often_in_a_large_cluster() {
             gateway.get_router().merge_topology(&topology);
             cluster.lock().faults.frozen.extend((2..=node_count).map(NodeId));
 
-            gateway.get_router().fetch_topology(Duration::from_secs(5)).await.unwrap_err();
-            let state = cluster.lock();
-            let hedges = state.store_calls.iter().filter(|(node, request)| {
-                !(7..=9).contains(&node.0) && matches!(request, Request::Placement(_))
-            });
-            let hedge_count = hedges.count();
-            assert!(expected_hedge_counts.contains(&hedge_count), "{hedge_count} hedges");
+            let count_hedges = || {
+                let state = cluster.lock();
+                let hedges = state.store_calls.iter().filter(|(node, request)| {
+                    !(7..=9).contains(&node.0) && matches!(request, Request::Placement(_))
+                });
+                hedges.count()
+            };
+            let (result, early_count) = futures::join!(
+                gateway.get_router().fetch_topology(Duration::from_secs(5)),
+                async {
+                    cluster.sleep(Duration::from_secs(3)).await;
+                    count_hedges()
+                }
+            );
+            assert!(result.is_err());
+            assert!(expected_early_counts.contains(&early_count), "{early_count} early hedges");
+            assert!((1..=15).contains(&count_hedges()), "{} hedges", count_hedges());
         });
     }
 }

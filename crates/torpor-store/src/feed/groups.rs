@@ -85,6 +85,10 @@ impl Groups {
         Some(sent_ts)
     }
 
+    pub fn list_groups(&self) -> impl Iterator<Item = (GroupId, Attachment)> {
+        self.groups.iter().map(|(attachment, group)| (group.id, *attachment))
+    }
+
     /// Sets each group to its watermark, and yields both. It must follow the additions of the same step.
     pub fn advance_groups(
         &mut self,

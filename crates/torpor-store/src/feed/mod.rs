@@ -237,6 +237,9 @@ impl Context {
         let Some(subscription) = self.feeds.subscriptions.get_mut(&id) else { return };
         subscription.poll_state = PollState::Answered;
         subscription.frame.is_isolated = self.env.liveness.status.links.is_empty();
+        if !self.env.is_round_late() {
+            subscription.mark_current_groups(|it| it.is_current(&self.env.liveness));
+        }
         let frame = Box::new(subscription.take_frame(self.env.now));
         let frame_bytes = subscription.frame_bytes as i64;
         let is_backlog = subscription.is_live && frame.has_more;

@@ -366,6 +366,11 @@ impl Subscription {
         remainder
     }
 
+    pub fn mark_current_groups(&mut self, is_current: impl Fn(Attachment) -> bool) {
+        let groups = self.groups.list_groups().filter(|(_, attachment)| is_current(*attachment));
+        self.frame.joined.extend(groups.map(|(id, _)| (id, Vec::new())));
+    }
+
     fn add_changes(
         &mut self,
         changed: Vec<(Timestamp, Timestamp, &Replica)>,

@@ -3,9 +3,11 @@
 //! An awake replica computes it in every round. A hibernated replica is *attached* to the watermarks
 //! of its sessions and reads it from there, so it advances with no work per region.
 
+use torpor_proto::check::Health;
 use torpor_proto::{NodeId, Timestamp};
 
 use super::SessionViews;
+use crate::liveness::Liveness;
 use crate::replica::{Activity, Hibernated, Replica, Role};
 use crate::worker::Context;
 
@@ -23,6 +25,24 @@ pub(crate) enum Attachment {
 }
 
 impl Attachment {
+    /// Returns whether no other replica can be ahead of the watermark. It rests on two voters, one of which
+    /// any later leader needs. So it holds while the other one's rounds arrive promptly.
+    pub fn is_current(self, liveness: &Liveness) -> bool {
+        let is_prompt = |store| {
+            let health = liveness.find_status(store).map(|status| status.health);
+            matches!(health, Some(Health::Healthy | Health::NoTimestamps))
+                && liveness.find_link(store, liveness.store).is_some()
+                && (liveness.find_answering(store))
+                    .is_some_and(|it| it.is_synchronized && it.round_trip_rounds <= 1)
+        };
+        match self {
+            Self::Follower { leader } => is_prompt(leader),
+            Self::Leader { first_follower, last_follower } => {
+                is_prompt(first_follower) || is_prompt(last_follower)
+            }
+        }
+    }
+
     pub fn get_watermark(self, sessions: &SessionViews) -> Timestamp {
         match self {
             Self::Follower { leader } => sessions.get_watermarks(leader).received,

@@ -82,6 +82,11 @@ impl Environment {
             || self.now - self.last_round_at > self.config.tuning.get_stall_timeout()
     }
 
+    /// Returns whether `liveness` and the watermarks may be outdated.
+    pub fn is_round_late(&self) -> bool {
+        self.now - self.last_round_at > self.config.tuning.leader_timeout
+    }
+
     /// Returns a duration of `count` round intervals.
     pub fn get_rounds(&self, count: u32) -> Duration {
         count * self.config.tuning.round_interval
