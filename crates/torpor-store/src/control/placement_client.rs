@@ -36,7 +36,8 @@ const IMMEDIATE_DECISION_BATCHES: usize = 2;
 const DECISION_BATCH_DELAY: Duration = Duration::from_millis(25);
 const MAX_DECISION_BATCHES: usize = 16;
 const MAX_QUEUE_LENGTH: usize = 8 * MAX_BATCH_LENGTH as usize;
-/// A certification waits this long to share the frame of a batch that is queued.
+/// A certification waits this long to share the frame of a batch that is queued. One that shares none
+/// follows the previous one after twice as long, so that their frames do not follow the store's syncs.
 const MAX_CERTIFICATION_WAIT: Duration = Duration::from_millis(2);
 /// The oldest is dropped, since a later one stands in for it. This many outlast a round trip of 500 ms.
 const MAX_CERTIFICATIONS: usize = 128;
@@ -85,6 +86,7 @@ pub(super) struct PlacementClient {
     decision_batches: Vec<Batch<(DecisionWaiter, DecisionRequest)>>,
     /// Each has one waiter.
     certifications: VecDeque<Batch<CertificationRequest>>,
+    next_certification_at: MonotonicTime,
     finalized: Vec<AttemptId>,
     is_finalized_due: bool,
     /// For the next report.
@@ -106,6 +108,7 @@ impl PlacementClient {
             decision_queue: VecDeque::new(),
             decision_batches: Vec::new(),
             certifications: VecDeque::new(),
+            next_certification_at: MonotonicTime::default(),
             finalized: Vec::new(),
             is_finalized_due: false,
             lagging_stores: BTreeSet::new(),
@@ -174,10 +177,11 @@ impl PlacementClient {
         let id = self.take_batch_id();
         let message = ToPlacement::Stamps { id, stamps: request.observations.clone() };
         let mut batch = Batch::new(id, message, vec![request], now);
-        if !self.timestamp_queue.is_empty() || !self.decision_queue.is_empty() {
-            let unsent = self.certifications.iter().find(|it| it.try_count == 0);
-            batch.retry_at = unsent.map_or(now + MAX_CERTIFICATION_WAIT, |it| it.retry_at);
-        }
+        let has_queued_batch = !self.timestamp_queue.is_empty() || !self.decision_queue.is_empty();
+        let wait = if has_queued_batch { MAX_CERTIFICATION_WAIT } else { Duration::ZERO };
+        let unsent = self.certifications.back().filter(|it| it.try_count == 0);
+        batch.retry_at =
+            unsent.map_or((now + wait).max(self.next_certification_at), |it| it.retry_at);
         self.certifications.push_back(batch);
     }
 
@@ -219,6 +223,9 @@ impl PlacementClient {
             for index in (first_index..).take(CERTIFICATION_RELAY_COUNT.min(relays.len())) {
                 output.send(relays[index % relays.len()], wrap_for_relay(batch.message.clone()));
             }
+        }
+        if now >= batch.retry_at {
+            self.next_certification_at = now + 2 * MAX_CERTIFICATION_WAIT;
         }
         self.choice.send(batch, now, output);
     }

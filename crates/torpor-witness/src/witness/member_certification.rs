@@ -15,10 +15,15 @@ use super::{RollbackDetector, Sender};
 use crate::message::{Body, MemberLogEnd, Message};
 use crate::{Action, DIRECT_ANSWER_TIMEOUT, RollbackDetectorConfig, WitnessSets};
 
-/// Both intervals are multiplied by the number of certifying stores in a zone.
-const SEND_INTERVAL: Duration = Duration::from_millis(2);
+/// The time between two requests, for each witness that they go to. So a member's messages for
+/// certification follow neither its syncs nor the size of the sets.
+const SEND_INTERVAL_PER_WITNESS: Duration = Duration::from_micros(1500);
+/// Fewer witnesses count as this many.
+const MIN_CHARGED_WITNESS_COUNT: u32 = 10;
 /// A relayed request can take over 100 messages.
-const RELAYED_SEND_INTERVAL: Duration = Duration::from_millis(20);
+const RELAYED_INTERVAL_FACTOR: u32 = 4;
+/// After a pause this many direct requests wait for no interval, so that an election is not delayed.
+const BURST_REQUEST_COUNT: u32 = 8;
 /// Longer than the time between two heartbeats.
 const MAX_STORE_SILENCE: Duration = Duration::from_millis(1500);
 const OTHER_RELAY_COUNT: usize = 2;
@@ -91,6 +96,18 @@ impl MemberCertification {
         }
     }
 
+    fn record_send(&mut self, now: MonotonicTime, witness_count: u32, is_relayed: bool) {
+        let interval = SEND_INTERVAL_PER_WITNESS * witness_count.max(MIN_CHARGED_WITNESS_COUNT);
+        self.send_time = match is_relayed {
+            true => now + interval * RELAYED_INTERVAL_FACTOR,
+            false => {
+                self.send_time
+                    + interval
+                    + (now - self.send_time).saturating_sub(interval * (BURST_REQUEST_COUNT - 1))
+            }
+        };
+    }
+
     pub fn record_direct_answer(&mut self, now: MonotonicTime, witness: NodeId) {
         self.answer_times.insert(witness, now);
     }
@@ -126,14 +143,14 @@ impl RollbackDetector {
         let needs_relays = now >= *state.relay_time.get_or_insert(now + DIRECT_ANSWER_TIMEOUT);
         state.is_request_relayed = needs_relays;
         state.answer_times.retain(|_, time| !needs_relays && now < *time + MAX_ANSWER_AGE);
-        let interval = if needs_relays { RELAYED_SEND_INTERVAL } else { SEND_INTERVAL };
-        let required_count = self.sets.list_zones().map(|(_, count)| count).max().unwrap_or(1);
-        state.send_time = now + interval * required_count as u32;
         let (member, incarnation_counter) = (self.config.node, self.history.current.counter);
         let end =
             MemberLogEnd { member, incarnation_counter, leader, position, epoch: self.sets.epoch };
         let relays = needs_relays.then(|| self.choose_other_relays(now)).into_iter().flatten();
-        for to in Vec::from_iter(self.choose_member_witnesses(now, end).into_iter().chain(relays)) {
+        let witnesses =
+            Vec::from_iter(self.choose_member_witnesses(now, end).into_iter().chain(relays));
+        self.member_certification.record_send(now, witnesses.len() as u32, needs_relays);
+        for to in witnesses {
             self.send_body(&[], to, Body::MemberPosition { end, needs_relays });
         }
     }

@@ -109,9 +109,9 @@ impl LargeCluster {
         }
     }
 
-    /// Runs a step, and returns the stores that the leader then asks to certify its next entry.
+    /// Waits for the interval between two requests, and returns the stores that the leader then asks to certify its next entry.
     fn certify_next_entry(&mut self) -> BTreeSet<NodeId> {
-        self.run_step();
+        (0..3).for_each(|_| _ = self.run_step());
         let position = LogPosition { index: self.certified_index.next(), term: Term(1) };
         self.witnesses.get_mut(&LEADER).unwrap().certify_member_log(self.now, LEADER, position);
         self.perform_actions()
@@ -139,6 +139,24 @@ fn member_keeps_asking_the_same_stores_and_replaces_failed_ones() {
     cluster.witnesses.retain(|node, _| !stores.contains(node));
     (0..30).for_each(|_| _ = cluster.certify_next_entry());
     assert!(cluster.certified_index > certified_index);
+}
+
+#[test]
+fn member_asks_for_certifications_at_a_rate_that_does_not_follow_its_syncs() {
+    let mut cluster = LargeCluster::start();
+    (0..30).for_each(|_| _ = cluster.certify_next_entry());
+    let mut request_count = 0;
+    for index in 0..1000 {
+        cluster.now = cluster.now + STEP / 10;
+        let position = LogPosition { index: LogIndex(1000 + index), term: Term(1) };
+        cluster.witnesses.get_mut(&LEADER).unwrap().certify_member_log(
+            cluster.now,
+            LEADER,
+            position,
+        );
+        request_count += cluster.perform_actions().len();
+    }
+    assert!((400..=700).contains(&request_count), "{request_count} requests in a second");
 }
 
 #[test]
