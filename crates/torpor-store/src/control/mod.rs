@@ -34,7 +34,7 @@ use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use self::failure_detector::FailureDetector;
 use self::latest_report::LatestReport;
-use self::placement_client::{DecisionWaiter, PlacementClient, TimestampWaiter};
+use self::placement_client::{DecisionWaiter, PlacementClient, ServedTimestamps, TimestampWaiter};
 use self::reporter::Reporter;
 use self::session::{RoundSummary, Session};
 use self::slowness::SpeedComparison;
@@ -414,7 +414,7 @@ impl Control {
     ) {
         match message {
             FromPlacement::Decisions { id, decisions } => {
-                self.placement.handle_decisions(id, decisions, &mut self.output);
+                self.placement.handle_decisions(id, &decisions, &mut self.output);
             }
             FromPlacement::Stamps { id, result } => {
                 self.placement.handle_certification(from, id, result, &mut self.output);
@@ -440,29 +440,29 @@ impl Control {
             FromPlacement::ElapsedTime(record) => self.elapsed_time.set_record(record, now),
             FromPlacement::RangeSafePoints(points) => self.new_range_safe_points = Some(points),
             FromPlacement::Timestamps { id, first, retry_window } => {
-                let served = self.placement.handle_timestamps(
-                    now,
-                    relay.unwrap_or(from),
-                    id,
-                    first,
-                    retry_window,
-                    &mut self.output,
-                );
-                let Some((waiters, latency)) = served else { return };
-                self.detector.handle_timestamp(latency);
-                self.detector.check_physical_time(first);
-                self.outage_observer.observe_timestamp(now, first);
-                self.placement_contact.record_timestamp(now, latency);
-                if waiters.iter().any(|waiter| matches!(waiter, TimestampWaiter::Round)) {
-                    self.is_round_timestamp_requested = false;
-                    // A round that went without its timestamp is repeated at once.
-                    match self.phase {
-                        Phase::Running(_) => self.needs_extra_round = true,
-                        Phase::Idle | Phase::AwaitingTimestamp { .. } => self.start_round(now),
-                    }
-                    self.needs_extra_round |= latency > self.config.tuning.round_interval;
+                let (hop, answer) = (relay.unwrap_or(from), (first, retry_window));
+                self.placement.handle_timestamps(now, hop, id, answer, &mut self.output);
+                while let Some(served) = self.placement.serve_timestamps(now, &mut self.output) {
+                    self.handle_served_timestamps(now, served);
                 }
             }
+        }
+    }
+
+    fn handle_served_timestamps(&mut self, now: MonotonicTime, served: ServedTimestamps) {
+        let ServedTimestamps { first, latency, has_round } = served;
+        self.detector.handle_timestamp(latency);
+        self.detector.check_physical_time(first);
+        self.outage_observer.observe_timestamp(now, first);
+        self.placement_contact.record_timestamp(now, latency);
+        if has_round {
+            self.is_round_timestamp_requested = false;
+            // A round that went without its timestamp is repeated at once.
+            match self.phase {
+                Phase::Running(_) => self.needs_extra_round = true,
+                Phase::Idle | Phase::AwaitingTimestamp { .. } => self.start_round(now),
+            }
+            self.needs_extra_round |= latency > self.config.tuning.round_interval;
         }
     }
 

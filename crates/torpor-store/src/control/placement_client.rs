@@ -5,16 +5,17 @@
 //! state for it, so it can neither fetch a timestamp early nor add to a batch that has been sent.
 
 mod batch;
+mod decision_queue;
 mod member_choice;
 mod relay_choice;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use torpor_flow::{FrameRateLimit, LastTry};
 use torpor_proto::message::{NodeMessage, QueryId};
 use torpor_proto::placement::{
-    BatchId, Decision, DecisionRequest, MAX_BATCH_LENGTH, StoreReport, ToPlacement,
+    BatchId, Decision, DecisionIntent, DecisionRequest, MAX_BATCH_LENGTH, StoreReport, ToPlacement,
 };
 use torpor_proto::routed::{Origin, Routed, RoutedPayload};
 use torpor_proto::stamp::{CertificationRequest, CertificationResult};
@@ -22,19 +23,18 @@ use torpor_proto::txn::AttemptId;
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
 use self::batch::Batch;
+use self::decision_queue::DecisionQueue;
+pub(super) use self::decision_queue::DecisionWaiter;
 use self::member_choice::MemberChoice;
 use super::Output;
-use crate::internal::{DecisionAnswer, DecisionRequester, WorkerEvent};
+use crate::internal::WorkerEvent;
 use crate::io::{ControlAction, Token};
 use crate::{Counter, StoreConfig};
 
-const DECISION_TIMEOUT: Duration = Duration::from_secs(2);
-/// While fewer batches of decisions are in flight, the next one is sent at once.
-const IMMEDIATE_DECISION_BATCHES: usize = 2;
-/// Otherwise it follows the newest one after this time. Waiting for an answer
-/// would add a round trip between distant zones to the resolved lag.
-const DECISION_BATCH_DELAY: Duration = Duration::from_millis(25);
-const MAX_DECISION_BATCHES: usize = 16;
+/// While a batch is in flight, the next one of its kind follows after at least this time.
+const PIPELINE_INTERVAL: Duration = Duration::from_millis(8);
+/// About this many batches of one kind share a longer round trip.
+const PIPELINE_DEPTH: u32 = 4;
 const MAX_QUEUE_LENGTH: usize = 8 * MAX_BATCH_LENGTH as usize;
 /// A certification waits this long to share the frame of a batch that is queued. One that shares none
 /// follows the previous one after twice as long, so that their frames do not follow the store's syncs.
@@ -66,10 +66,11 @@ impl TimestampWaiter {
     }
 }
 
-#[derive(Clone, Copy)]
-pub(super) enum DecisionWaiter {
-    Worker { worker_index: usize, requester: DecisionRequester },
-    Driver(Token),
+/// A batch of timestamps that its waiters have received.
+pub(super) struct ServedTimestamps {
+    pub first: Timestamp,
+    pub latency: Duration,
+    pub has_round: bool,
 }
 
 pub(super) struct PlacementClient {
@@ -80,10 +81,18 @@ pub(super) struct PlacementClient {
     relayed_requests: Vec<NodeMessage>,
     last_batch_id: BatchId,
     timestamp_queue: VecDeque<TimestampWaiter>,
-    /// One at a time, so that each worker receives its timestamps in the order of its requests.
-    timestamp_batch: Option<Batch<TimestampWaiter>>,
-    decision_queue: VecDeque<(DecisionWaiter, DecisionRequest)>,
-    decision_batches: Vec<Batch<(DecisionWaiter, DecisionRequest)>>,
+    /// They are served in order, so that each worker receives ascending timestamps in the order of its requests.
+    timestamp_batches: VecDeque<Batch<TimestampWaiter>>,
+    /// The first timestamp and the retry window of those that are answered.
+    timestamp_answers: BTreeMap<BatchId, (Timestamp, Duration)>,
+    /// The batches up to this one were sent before their predecessor was served.
+    last_pipelined_id: BatchId,
+    /// The batches up to this one have had a head start on the previous path, so their answers choose none.
+    last_rerouted_id: BatchId,
+    /// The latency of the latest served batch.
+    timestamp_latency: Duration,
+    /// The requests that can need an entry in the placement log, and the queries, which wait for no commit.
+    decision_queues: [DecisionQueue; 2],
     /// Each has one waiter.
     certifications: VecDeque<Batch<CertificationRequest>>,
     next_certification_at: MonotonicTime,
@@ -104,9 +113,12 @@ impl PlacementClient {
             relayed_requests: Vec::new(),
             last_batch_id: QueryId { incarnation: config.incarnation, sequence: 0 },
             timestamp_queue: VecDeque::new(),
-            timestamp_batch: None,
-            decision_queue: VecDeque::new(),
-            decision_batches: Vec::new(),
+            timestamp_batches: VecDeque::new(),
+            timestamp_answers: BTreeMap::new(),
+            last_pipelined_id: QueryId { incarnation: config.incarnation, sequence: 0 },
+            last_rerouted_id: QueryId { incarnation: config.incarnation, sequence: 0 },
+            timestamp_latency: Duration::ZERO,
+            decision_queues: Default::default(),
             certifications: VecDeque::new(),
             next_certification_at: MonotonicTime::default(),
             finalized: Vec::new(),
@@ -137,16 +149,18 @@ impl PlacementClient {
     pub fn handle_refusal(&mut self, now: MonotonicTime, peer: NodeId) {
         if self.choice.relay_choice.find_relay() == Some(peer) {
             self.choice.relay_choice.abandon_relay();
-            self.timestamp_batch.iter_mut().for_each(|it| it.handle_refusal(now, it.member_index));
-            self.decision_batches.iter_mut().for_each(|it| it.handle_refusal(now, it.member_index));
+            self.timestamp_batches
+                .iter_mut()
+                .for_each(|it| it.handle_refusal(now, it.member_index));
+            self.list_decision_batches().for_each(|it| it.handle_refusal(now, it.member_index));
             self.certifications.iter_mut().for_each(|it| it.handle_refusal(now, it.member_index));
         }
         let Some(index) = self.choice.find_index(peer) else { return };
         if index == self.choice.current_index {
             self.choice.current_index = (index + 1) % self.choice.members.len();
         }
-        self.timestamp_batch.iter_mut().for_each(|batch| batch.handle_refusal(now, index));
-        self.decision_batches.iter_mut().for_each(|batch| batch.handle_refusal(now, index));
+        self.timestamp_batches.iter_mut().for_each(|batch| batch.handle_refusal(now, index));
+        self.list_decision_batches().for_each(|batch| batch.handle_refusal(now, index));
     }
 
     pub fn relay_request(&mut self, origin: Origin, message: ToPlacement) {
@@ -164,10 +178,14 @@ impl PlacementClient {
         request: DecisionRequest,
         output: &mut Output,
     ) {
-        if self.decision_queue.len() >= MAX_QUEUE_LENGTH {
-            return answer_decisions([((waiter, request), None)], output);
-        }
-        self.decision_queue.push_back((waiter, request));
+        let is_query = request.intent == DecisionIntent::Query;
+        self.decision_queues[usize::from(is_query)].add_request((waiter, request), output);
+    }
+
+    fn list_decision_batches(
+        &mut self,
+    ) -> impl Iterator<Item = &mut Batch<(DecisionWaiter, DecisionRequest)>> {
+        self.decision_queues.iter_mut().flat_map(|queue| &mut queue.batches)
     }
 
     pub fn request_certification(&mut self, now: MonotonicTime, request: CertificationRequest) {
@@ -177,7 +195,8 @@ impl PlacementClient {
         let id = self.take_batch_id();
         let message = ToPlacement::Stamps { id, stamps: request.observations.clone() };
         let mut batch = Batch::new(id, message, vec![request], now);
-        let has_queued_batch = !self.timestamp_queue.is_empty() || !self.decision_queue.is_empty();
+        let has_queued_batch = !self.timestamp_queue.is_empty()
+            || self.decision_queues.iter().any(DecisionQueue::has_requests);
         let wait = if has_queued_batch { MAX_CERTIFICATION_WAIT } else { Duration::ZERO };
         let unsent = self.certifications.back().filter(|it| it.try_count == 0);
         batch.retry_at =
@@ -213,8 +232,8 @@ impl PlacementClient {
         }
         if now >= batch.retry_at
             && self
-                .timestamp_batch
-                .as_ref()
+                .timestamp_batches
+                .front()
                 .is_some_and(|it| it.try_count > self.choice.members.len())
         {
             let relays = &batch.waiters[0].relays;
@@ -276,7 +295,7 @@ impl PlacementClient {
 
     /// Answers the driver's waiting requests as unavailable.
     pub fn fail_driver_timestamps(&mut self, output: &mut Output) {
-        let in_flight = self.timestamp_batch.iter_mut().flat_map(|batch| &mut batch.waiters);
+        let in_flight = self.timestamp_batches.iter_mut().flat_map(|batch| &mut batch.waiters);
         for waiter in in_flight.chain(&mut self.timestamp_queue) {
             if let TimestampWaiter::Driver(token) = waiter
                 && let Some(token) = token.take()
@@ -287,87 +306,128 @@ impl PlacementClient {
     }
 
     pub fn get_decision_wait(&self, now: MonotonicTime) -> Duration {
-        self.decision_batches.first().map_or(Duration::ZERO, |oldest| now - oldest.created_at)
+        let oldest_batches = self.decision_queues.iter().filter_map(|queue| queue.batches.first());
+        oldest_batches.map(|batch| now - batch.created_at).max().unwrap_or_default()
     }
 
-    /// Returns the waiters that were served and the batch's latency, or `None` for a stale answer.
+    /// [`Self::serve_timestamps`] must follow.
     pub fn handle_timestamps(
         &mut self,
         now: MonotonicTime,
         from: NodeId,
         id: BatchId,
-        mut first: Timestamp,
-        retry_window: Duration,
+        answer: (Timestamp, Duration),
         output: &mut Output,
-    ) -> Option<(Vec<TimestampWaiter>, Duration)> {
-        let batch = self.timestamp_batch.take_if(|batch| batch.id == id);
-        self.choice.handle_answer(now, from, id, batch.is_some());
-        if self.choice.relay_choice.handle_answer(now, from, id, batch.is_some()) {
+    ) {
+        let batch = self.timestamp_batches.iter().find(|batch| batch.id == id);
+        let batch = batch.filter(|batch| !self.timestamp_answers.contains_key(&batch.id));
+        let previous_hop = self.choice.get_first_hop();
+        let is_first = batch.is_some() && id > self.last_rerouted_id;
+        self.choice.handle_answer(now, from, id, is_first);
+        if self.choice.relay_choice.handle_answer(now, from, id, is_first) {
             output.counters.increment(Counter::RelayFailovers);
         }
-        let Batch { waiters, created_at, .. } = batch?;
-        self.choice.record_timestamps(now, now - created_at);
-        self.decision_batches.iter_mut().for_each(|batch| batch.handle_timestamps(now));
+        let Some(batch) = batch else { return };
+        self.timestamp_answers.insert(batch.id, answer);
+        self.choice.record_timestamps(now, now - batch.created_at);
+        if self.choice.get_first_hop() != previous_hop {
+            self.last_rerouted_id = self.last_batch_id;
+            // The other batches follow, or the answered ones would wait for the previous path.
+            self.timestamp_batches.iter_mut().for_each(|it| (it.retry_at, it.try_count) = (now, 0));
+        }
+        self.list_decision_batches().for_each(|batch| batch.handle_timestamps(now));
         self.certifications.iter_mut().for_each(|batch| batch.handle_timestamps(now));
+    }
+
+    /// Passes the oldest batch's timestamps to its waiters, if it has been answered.
+    pub fn serve_timestamps(
+        &mut self,
+        now: MonotonicTime,
+        output: &mut Output,
+    ) -> Option<ServedTimestamps> {
+        let (first, retry_window) =
+            self.timestamp_answers.remove(&self.timestamp_batches.front()?.id)?;
+        let is_pipelined = self.timestamp_batches[0].id <= self.last_pipelined_id;
+        self.last_pipelined_id = self.last_batch_id;
+        if is_pipelined && first <= self.newest_ts {
+            // It has overtaken its predecessor, and a round may have passed these timestamps.
+            let waiters = self.timestamp_batches.drain(..).flat_map(|batch| batch.waiters);
+            waiters.rev().for_each(|waiter| self.timestamp_queue.push_front(waiter));
+            self.timestamp_answers.clear();
+            return None;
+        }
+        let Batch { waiters, created_at, .. } = self.timestamp_batches.pop_front()?;
+        let mut next_ts = first;
         for &waiter in &waiters {
             match waiter {
                 TimestampWaiter::Worker { worker_index, count } => {
-                    let event = WorkerEvent::Timestamps { first, count, retry_window };
+                    let event = WorkerEvent::Timestamps { first: next_ts, count, retry_window };
                     output.send_to_worker(worker_index, event);
                 }
                 TimestampWaiter::Driver(Some(token)) => {
-                    output.actions.push(ControlAction::Timestamp { token, timestamp: Some(first) });
+                    output
+                        .actions
+                        .push(ControlAction::Timestamp { token, timestamp: Some(next_ts) });
                 }
                 TimestampWaiter::Driver(None) | TimestampWaiter::Round => {}
             }
-            first.0 += u64::from(waiter.get_count());
+            next_ts.0 += u64::from(waiter.get_count());
         }
-        self.newest_ts = self.newest_ts.max(first.previous());
-        Some((waiters, now - created_at))
+        (self.newest_ts, self.timestamp_latency) =
+            (self.newest_ts.max(next_ts.previous()), now - created_at);
+        let has_round = waiters.iter().any(|waiter| matches!(waiter, TimestampWaiter::Round));
+        Some(ServedTimestamps { first, latency: self.timestamp_latency, has_round })
     }
 
-    pub fn handle_decisions(&mut self, id: BatchId, decisions: Vec<Decision>, output: &mut Output) {
-        let is_match = |batch: &Batch<_>| batch.id == id && batch.waiters.len() == decisions.len();
-        if let Some(index) = self.decision_batches.iter().position(is_match) {
-            let waiters = self.decision_batches.remove(index).waiters;
-            answer_decisions(waiters.into_iter().zip(decisions.into_iter().map(Some)), output);
-        }
+    pub fn handle_decisions(&mut self, id: BatchId, decisions: &[Decision], output: &mut Output) {
+        self.decision_queues
+            .iter_mut()
+            .for_each(|queue| queue.handle_decisions(id, decisions, output));
     }
 
     pub fn poll_timeout(&self) -> Option<MonotonicTime> {
-        let decision_retries = self.decision_batches.iter().map(|batch| batch.retry_at);
-        let retries =
-            self.timestamp_batch.iter().map(|batch| batch.retry_at).chain(decision_retries);
+        let decision_batches = self.decision_queues.iter().flat_map(|queue| &queue.batches);
+        let retries = (self.timestamp_batches.iter())
+            .filter(|batch| !self.timestamp_answers.contains_key(&batch.id))
+            .map(|batch| batch.retry_at)
+            .chain(decision_batches.map(|batch| batch.retry_at));
         let frame_time = self.frame_limit.get_next_frame_time();
         let certification_time = self.certifications.back().map(|batch| match batch.try_count {
             0 => batch.retry_at.max(frame_time),
             _ => batch.retry_at,
         });
-        let has_content = self.is_timestamp_batch_due() || !self.relayed_requests.is_empty();
-        let batch_time =
-            if has_content { Some(frame_time) } else { self.find_decision_batch_time() };
+        let batch_times = [
+            (!self.relayed_requests.is_empty()).then_some(frame_time),
+            self.find_timestamp_batch_time(),
+            self.find_decision_batch_time(0),
+            self.find_decision_batch_time(1),
+        ];
+        let batch_time = batch_times.into_iter().flatten().min();
         retries.chain(certification_time).chain(batch_time.map(|time| time.max(frame_time))).min()
     }
 
     pub fn flush(&mut self, now: MonotonicTime, output: &mut Output) {
         let (previous_batch_id, action_count) = (self.last_batch_id, output.actions.len());
         let is_frame_due = now >= self.frame_limit.get_next_frame_time();
-        if is_frame_due && self.is_timestamp_batch_due() {
-            self.timestamp_batch = Some(self.take_timestamp_batch(now));
+        let is_due = |time: Option<MonotonicTime>| is_frame_due && time.is_some_and(|it| it <= now);
+        if is_due(self.find_timestamp_batch_time()) {
+            let batch = self.take_timestamp_batch(now);
+            self.timestamp_batches.push_back(batch);
         }
-        if let Some(batch) = &mut self.timestamp_batch {
-            self.choice.send(batch, now, output);
+        for batch in &mut self.timestamp_batches {
+            if !self.timestamp_answers.contains_key(&batch.id) {
+                self.choice.send(batch, now, output);
+            }
         }
-        let is_expired = |batch: &mut Batch<_>| now - batch.created_at >= DECISION_TIMEOUT;
-        for batch in self.decision_batches.extract_if(.., is_expired) {
-            answer_decisions(batch.waiters.into_iter().map(|waiter| (waiter, None)), output);
-        }
-        if is_frame_due && self.find_decision_batch_time().is_some_and(|time| time <= now) {
-            let batch = self.take_decision_batch(now);
-            self.decision_batches.push(batch);
-        }
-        for batch in &mut self.decision_batches {
-            self.choice.send(batch, now, output);
+        for index in 0..self.decision_queues.len() {
+            self.decision_queues[index].expire_batches(now, output);
+            if is_due(self.find_decision_batch_time(index)) {
+                let (id, finalized) = (self.take_batch_id(), self.take_finalized(index));
+                self.decision_queues[index].start_batch(now, id, finalized);
+            }
+            for batch in &mut self.decision_queues[index].batches {
+                self.choice.send(batch, now, output);
+            }
         }
         if is_frame_due || self.certifications.back().is_some_and(|batch| batch.try_count > 0) {
             let has_frame =
@@ -391,21 +451,21 @@ impl PlacementClient {
         }
     }
 
-    fn is_timestamp_batch_due(&self) -> bool {
-        self.timestamp_batch.is_none() && !self.timestamp_queue.is_empty()
+    fn find_timestamp_batch_time(&self) -> Option<MonotonicTime> {
+        let interval = PIPELINE_INTERVAL.max(self.timestamp_latency / PIPELINE_DEPTH);
+        // While the oldest batch probes for a path, a new one would take the failed path first.
+        let has_slot = self.timestamp_batches.len() < PIPELINE_DEPTH as usize
+            && self.timestamp_batches.front().is_none_or(|oldest| oldest.try_count <= 1);
+        let time = self.timestamp_batches.back().map(|newest| newest.created_at + interval);
+        (has_slot && !self.timestamp_queue.is_empty()).then_some(time.unwrap_or_default())
     }
 
-    /// Returns when the next batch of decisions is due.
-    fn find_decision_batch_time(&self) -> Option<MonotonicTime> {
-        let has_content = !self.decision_queue.is_empty()
-            || self.is_finalized_due
-            || self.finalized.len() >= FINALIZED_BATCH_LENGTH;
-        match self.decision_batches.len() {
-            _ if !has_content => None,
-            ..IMMEDIATE_DECISION_BATCHES => Some(MonotonicTime::default()),
-            MAX_DECISION_BATCHES.. => None,
-            count => Some(self.decision_batches[count - 1].created_at + DECISION_BATCH_DELAY),
-        }
+    fn find_decision_batch_time(&self, queue_index: usize) -> Option<MonotonicTime> {
+        let has_finalized = self.is_finalized_due || self.finalized.len() >= FINALIZED_BATCH_LENGTH;
+        let queue = &self.decision_queues[queue_index];
+        queue
+            .find_batch_time()
+            .filter(|_| queue.has_requests() || (queue_index == 0 && has_finalized))
     }
 
     fn take_timestamp_batch(&mut self, now: MonotonicTime) -> Batch<TimestampWaiter> {
@@ -421,19 +481,13 @@ impl PlacementClient {
         Batch::new(id, message, waiters, now)
     }
 
-    fn take_decision_batch(
-        &mut self,
-        now: MonotonicTime,
-    ) -> Batch<(DecisionWaiter, DecisionRequest)> {
-        let length = self.decision_queue.len().min(MAX_BATCH_LENGTH as usize);
-        let waiters: Vec<_> = self.decision_queue.drain(..length).collect();
-        let requests = waiters.iter().map(|(_, request)| *request).collect();
-        let finalized_count = self.finalized.len().min(MAX_BATCH_LENGTH as usize);
-        let finalized = self.finalized.drain(..finalized_count).collect();
+    /// A batch of queries has none, since they need an entry in the placement log.
+    fn take_finalized(&mut self, queue_index: usize) -> Vec<AttemptId> {
+        if queue_index > 0 {
+            return Vec::new();
+        }
         self.is_finalized_due = false;
-        let id = self.take_batch_id();
-        let message = ToPlacement::Decisions { id, requests, finalized };
-        Batch::new(id, message, waiters, now)
+        self.finalized.drain(..self.finalized.len().min(MAX_BATCH_LENGTH as usize)).collect()
     }
 
     fn get_current_member(&self) -> NodeId {
@@ -455,34 +509,8 @@ fn wrap_for_relay(message: ToPlacement) -> NodeMessage {
     Routed::new(RoutedPayload::ToPlacement(message)).into()
 }
 
-fn answer_decisions(
-    results: impl IntoIterator<Item = ((DecisionWaiter, DecisionRequest), Option<Decision>)>,
-    output: &mut Output,
-) {
-    let mut worker_answers: Vec<Vec<DecisionAnswer>> = Vec::new();
-    for ((waiter, request), decision) in results {
-        match waiter {
-            DecisionWaiter::Driver(token) => {
-                output.actions.push(ControlAction::Decision { token, decision });
-            }
-            DecisionWaiter::Worker { worker_index, requester } => {
-                worker_answers.resize(worker_answers.len().max(worker_index + 1), Vec::new());
-                let answer = DecisionAnswer { requester, attempt: request.attempt, decision };
-                worker_answers[worker_index].push(answer);
-            }
-        }
-    }
-    for (worker_index, answers) in worker_answers.into_iter().enumerate() {
-        if !answers.is_empty() {
-            output.send_to_worker(worker_index, WorkerEvent::Decisions(answers));
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use torpor_proto::stamp::{Incarnation, Stamp};
 
     use super::member_choice::MEMBER_TIMEOUT;
@@ -528,10 +556,9 @@ mod tests {
                         panic!("unexpected request {request:?}");
                     };
                     let client = clients.get_mut(&store).unwrap();
-                    if client
-                        .handle_timestamps(now, from, id, Timestamp(1), Duration::ZERO, &mut output)
-                        .is_some()
-                    {
+                    let answer = (client.newest_ts.next(), Duration::ZERO);
+                    client.handle_timestamps(now, from, id, answer, &mut output);
+                    if client.serve_timestamps(now, &mut output).is_some() {
                         client.request_timestamp(TimestampWaiter::Round);
                     }
                 }
@@ -550,6 +577,79 @@ mod tests {
             assert!(counts.values().all(|count| *count <= 700), "{store_count} stores: {counts:?}");
             assert_eq!(counts.len() > 1, store_count > 24, "{store_count} stores: {counts:?}");
         }
+    }
+
+    /// Returns the batches that `client` sends at `time_ms`.
+    fn flush_client(client: &mut PlacementClient, time_ms: u64) -> Vec<ToPlacement> {
+        let mut output = Output::default();
+        client.flush(MonotonicTime(1000 * time_ms), &mut output);
+        let batches = output.actions.into_iter().filter_map(|action| match action {
+            ControlAction::Send { message: NodeMessage::ToPlacement(batch), .. } => Some(batch),
+            _ => None,
+        });
+        batches.collect()
+    }
+
+    #[test]
+    fn pipelined_timestamps_are_served_in_order_and_ascend() {
+        for (second_ts, expected_firsts, expected_count) in
+            [(20, &[10, 20][..], None), (5, &[10], Some(1))]
+        {
+            let mut client = PlacementClient::new(&StoreConfig::create_for_test());
+            let ids = [0, 8].map(|time_ms| {
+                client.request_timestamp(TimestampWaiter::Driver(None));
+                let [ToPlacement::Timestamps { id, .. }] = flush_client(&mut client, time_ms)[..]
+                else {
+                    panic!("no batch has started at {time_ms} ms");
+                };
+                id
+            });
+            let (now, output, mut firsts) =
+                (MonotonicTime(20_000), &mut Output::default(), Vec::new());
+            for (id, first) in [(ids[1], second_ts), (ids[0], 10)] {
+                client.handle_timestamps(
+                    now,
+                    NodeId(1),
+                    id,
+                    (Timestamp(first), Duration::ZERO),
+                    output,
+                );
+                firsts.extend(std::iter::from_fn(|| {
+                    Some(client.serve_timestamps(now, output)?.first.0)
+                }));
+            }
+            assert_eq!(firsts, expected_firsts);
+            let count = flush_client(&mut client, 20).pop().map(|batch| match batch {
+                ToPlacement::Timestamps { count, .. } => count,
+                batch => panic!("unexpected batch {batch:?}"),
+            });
+            assert_eq!(count, expected_count);
+        }
+    }
+
+    #[test]
+    fn query_shares_no_batch_with_a_request_that_needs_the_log() {
+        let mut client = PlacementClient::new(&StoreConfig::create_for_test());
+        let attempt = AttemptId { begin_ts: Timestamp(1), nonce: 1 };
+        for intent in [DecisionIntent::Query, DecisionIntent::Abort] {
+            let request = DecisionRequest { attempt, intent };
+            client.request_decision(
+                DecisionWaiter::Driver(Token(0)),
+                request,
+                &mut Output::default(),
+            );
+        }
+        client.finalize(attempt);
+        let contents = flush_client(&mut client, 0).into_iter().map(|batch| match batch {
+            ToPlacement::Decisions { requests, finalized, .. } => {
+                (requests[0].intent, requests.len(), finalized.len())
+            }
+            batch => panic!("unexpected batch {batch:?}"),
+        });
+        assert_eq!(
+            Vec::from_iter(contents),
+            [(DecisionIntent::Abort, 1, 1), (DecisionIntent::Query, 1, 0)]
+        );
     }
 
     #[test]
