@@ -488,7 +488,7 @@ impl Replica {
         self.index_followers(context);
         for link in self.get_links() {
             self.announce_claim(link.peer.store, context);
-            context.sessions.delay_catch_up(link.peer.store);
+            context.sessions.delay_catch_up(link.peer.store, self.get_region_id());
         }
     }
 }

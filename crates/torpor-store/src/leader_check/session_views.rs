@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use torpor_proto::check::{Claim, ClaimResponse, ClaimUpdate, ReplicaQuery};
 use torpor_proto::region::RegionDescriptor;
 use torpor_proto::{NodeId, RegionId};
@@ -26,6 +27,8 @@ struct SessionView {
     lagging_regions: BTreeSet<RegionId>,
     lag_detector: LagDetector,
     catch_up_delay: Duration,
+    /// The remaining delay of each region that has just won a listed election.
+    region_delays: FxHashMap<RegionId, Duration>,
     /// Hibernated leaders whose preferred store is the neighbor.
     displaced_regions: BTreeSet<RegionId>,
     /// How much longer leadership stays away from the neighbor, whatever it says about itself.
@@ -182,8 +185,12 @@ impl SessionViews {
         self.0.entry(neighbor).and_modify(|view| _ = view.lagging_regions.remove(&region));
     }
 
-    pub fn delay_catch_up(&mut self, neighbor: NodeId) {
-        self.0.entry(neighbor).and_modify(|view| view.catch_up_delay = CATCH_UP_DELAY);
+    /// The other regions catch up meanwhile, or a long series of elections would starve them.
+    pub fn delay_catch_up(&mut self, neighbor: NodeId, region: RegionId) {
+        if let Some(view) = self.0.get_mut(&neighbor) {
+            view.region_delays.insert(region, CATCH_UP_DELAY);
+            view.return_delay = view.return_delay.max(CATCH_UP_DELAY);
+        }
     }
 
     /// The voter of `region` on `neighbor` is behind, and has made no progress.
@@ -208,7 +215,8 @@ impl SessionViews {
         let reachable = self.0.iter_mut().filter(|(_, view)| view.catch_up_delay.is_zero());
         reachable
             .flat_map(|(&neighbor, view)| {
-                std::iter::from_fn(move || Some((neighbor, view.lagging_regions.pop_first()?)))
+                let is_due = |region: &RegionId| !view.region_delays.contains_key(region);
+                view.lagging_regions.extract_if(.., is_due).map(move |region| (neighbor, region))
             })
             .take(limit)
             .collect()
@@ -245,6 +253,11 @@ impl SessionViews {
             view.is_fit = is_fit(neighbor)
                 && !liveness.is_saturated(neighbor)
                 && liveness.find_status(neighbor).is_none_or(|status| status.slowness.is_none());
+            view.region_delays.retain(|_, delay| {
+                *delay = delay.saturating_sub(elapsed);
+                !delay.is_zero()
+            });
+            view.region_delays.shrink_to(4 * view.region_delays.len());
             view.catch_up_delay =
                 match liveness.can_replicate_to(neighbor) && view.first_unsent_region.is_none() {
                     true => view.catch_up_delay.saturating_sub(elapsed),
@@ -283,5 +296,19 @@ impl SessionViews {
             })
         });
         reports.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn listed_election_delays_the_catch_up_of_no_other_region() {
+        let (mut views, neighbor) = (SessionViews::default(), NodeId(5));
+        (1..=3).for_each(|region| views.add_lagging_region(neighbor, RegionId(region)));
+        views.delay_catch_up(neighbor, RegionId(2));
+        assert_eq!(views.take_lagging_regions(10), [1, 3].map(|it| (neighbor, RegionId(it))));
+        assert_eq!(views.take_lagging_regions(10), []);
     }
 }
