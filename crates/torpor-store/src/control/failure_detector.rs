@@ -13,6 +13,7 @@ use torpor_proto::check::{
 use torpor_proto::slowness::{Slowness, StoreSpeed};
 use torpor_proto::{MonotonicTime, NodeId, Timestamp};
 
+use super::confirmed_age::ConfirmedAge;
 use super::saturation::SaturationDetector;
 use crate::liveness::{
     Liveness, LoadDelays, NeighborLiveness, SATURATED_TIMEOUT_FACTOR, is_delay_shared,
@@ -54,6 +55,7 @@ struct Neighbor {
     unestablished_session_count: u32,
     session_started_at: Duration,
     round_ts: Timestamp,
+    confirmed_age: ConfirmedAge,
     health_changed_at: Duration,
     /// When this store first received a timestamp while the neighbor said that it had none.
     starved_since: Option<Duration>,
@@ -239,6 +241,7 @@ impl FailureDetector {
         }
         if message.round_ts > neighbor.round_ts {
             (neighbor.round_ts, neighbor.starved_since) = (message.round_ts, None);
+            neighbor.confirmed_age.record_round(message.round_ts);
         }
         if neighbor.get_health() != message.status.health {
             neighbor.health_changed_at = now;
@@ -362,9 +365,18 @@ impl FailureDetector {
 
     /// Has `None` for each neighbor that could take over no work.
     pub fn list_neighbor_speeds(&self) -> Vec<Option<StoreSpeed>> {
-        let is_serving =
-            |it: &Neighbor| self.is_answering(it) && it.get_health() == Health::Healthy;
-        self.neighbors.values().map(|it| is_serving(it).then_some(it.speed)).collect()
+        self.neighbors.values().map(|it| self.is_serving(it).then_some(it.speed)).collect()
+    }
+
+    /// The same for the typical age of each neighbor's confirmed timestamp.
+    pub fn list_neighbor_ages(&self) -> Vec<Option<Duration>> {
+        let find_age =
+            |it: &Neighbor| Some(it.confirmed_age.find_ages().filter(|_| self.is_serving(it))?.0);
+        self.neighbors.values().map(find_age).collect()
+    }
+
+    fn is_serving(&self, neighbor: &Neighbor) -> bool {
+        self.is_answering(neighbor) && neighbor.get_health() == Health::Healthy
     }
 
     fn is_answering(&self, neighbor: &Neighbor) -> bool {

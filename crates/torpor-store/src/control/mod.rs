@@ -5,6 +5,7 @@
 //! neighbor. So an idle worker runs once per round, whatever the number of neighbors. If a round is late,
 //! heartbeats show the neighbors that the store still runs.
 
+mod confirmed_age;
 mod elapsed_time_record;
 mod failure_detector;
 mod latest_report;
@@ -49,6 +50,8 @@ use crate::{Counter, Counters, StoreConfig};
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Neighbors whose sessions with a third store keep resetting ask for extra rounds without end.
 const MAX_SUSTAINED_ROUNDS_PER_INTERVAL: u32 = 3;
+/// A store whose confirmed timestamp gets older than this many round intervals hands over its leaderships.
+const MAX_CONFIRMED_AGE_ROUNDS: u32 = 7;
 /// A burst can take the rounds of this much time in addition, so that a failover waits for none.
 const ROUND_BURST_DURATION: Duration = Duration::from_secs(1);
 
@@ -700,6 +703,8 @@ impl Control {
         let has_uncounted_work = self.detector.find_probation() == Some(Probation::AfterAbsence)
             || matches!(running.congestion, Congestion::ManyFeeds | Congestion::Feeds);
         let neighbors = self.detector.list_neighbor_speeds();
+        let max_age = self.config.tuning.round_interval * MAX_CONFIRMED_AGE_ROUNDS;
+        comparison.compare_ages(running.round_ts, max_age, &self.detector.list_neighbor_ages());
         self.detector.slowness = comparison.judge_store(now, &neighbors, has_uncounted_work);
     }
 

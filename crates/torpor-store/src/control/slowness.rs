@@ -1,13 +1,16 @@
 //! Decides whether this store is slow: much slower than neighbors that carry the same load.
 //!
 //! A store that is late only because it has more work is busy. Moving its work would spread the overload.
+//! But once its confirmed timestamp is so old that it holds every consumer back, the load is no excuse.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use torpor_flow::{Cost, FAST_LATENCY, SLOW_DURATION, SLOW_LATENCY};
-use torpor_proto::MonotonicTime;
 use torpor_proto::slowness::{DelaysMs, Slowness, StoreSpeed};
+use torpor_proto::{MonotonicTime, Timestamp};
+
+use super::confirmed_age::ConfirmedAge;
 
 /// For each of [`Slowness::LOCAL`]. A log record waits for the sync in progress and then for its own.
 const MIN_SLOW_DELAYS: [Duration; 3] = [FAST_LATENCY, SLOW_LATENCY, FAST_LATENCY];
@@ -76,6 +79,9 @@ pub(super) struct SpeedComparison {
     samples: VecDeque<(MonotonicTime, SpeedSample)>,
     speed: StoreSpeed,
     own_delays_ms: DelaysMs,
+    confirmed_age: ConfirmedAge,
+    /// That age exceeds its limit, and twice that of most neighbors.
+    is_behind: bool,
     /// Since when every round has found this store slower.
     slower_since: Option<MonotonicTime>,
     /// It is kept after its end for as long as another would count as a relapse.
@@ -111,6 +117,20 @@ impl SpeedComparison {
         self.speed
     }
 
+    /// Precedes [`Self::judge_store`]. `neighbor_ages` has `None` for a neighbor that could take over no work.
+    pub fn compare_ages(
+        &mut self,
+        round_ts: Timestamp,
+        max_age: Duration,
+        neighbor_ages: &[Option<Duration>],
+    ) {
+        self.confirmed_age.record_round(round_ts);
+        self.is_behind = self.confirmed_age.find_ages().is_some_and(|(age, latest_age)| {
+            let fresher_count = neighbor_ages.iter().flatten().filter(|it| 2 * **it < age).count();
+            age.min(latest_age) > max_age && 2 * fresher_count > neighbor_ages.len()
+        });
+    }
+
     /// `neighbors` has the speed of each neighbor that could take over work, and `None` for the others.
     /// `has_uncounted_work` says that the store spends CPU time on work that its cost rate omits.
     pub fn judge_store(
@@ -132,10 +152,18 @@ impl SpeedComparison {
         let cause = Slowness::LOCAL.into_iter().find(|it| self.is_slower(*it, neighbors));
         let cause = cause.filter(|it| *it != Slowness::Cpu || !has_uncounted_work);
         self.slower_since = cause.and(self.slower_since.or(Some(now)));
-        if let Some((cause, since)) = cause.zip(self.slower_since)
-            && now - since >= CONFIRMATION_DURATION
-            && self.is_latest_delay_slow(cause)
-        {
+        let confirmed_cause = cause.filter(|cause| {
+            self.slower_since.is_some_and(|since| now - since >= CONFIRMATION_DURATION)
+                && self.is_latest_delay_slow(*cause)
+        });
+        // Prompt rounds with old timestamps wait for the placement service.
+        let find_lag_cause = || match self.own_delays_ms[Slowness::Cpu as usize] {
+            Some(delay_ms) if Duration::from_millis(delay_ms.into()) < FAST_LATENCY => {
+                Slowness::Network
+            }
+            _ => Slowness::Cpu,
+        };
+        if let Some(cause) = confirmed_cause.or_else(|| self.is_behind.then(find_lag_cause)) {
             let relapse_count = self.finding.as_ref().map_or(0, |it| {
                 it.relapse_count + u32::from(it.has_recovered && !it.is_current(now))
             });
@@ -151,6 +179,9 @@ impl SpeedComparison {
 
     /// The percentile outlasts a stall by over a second, which must neither begin nor extend a finding.
     fn is_latest_delay_slow(&self, cause: Slowness) -> bool {
+        if cause == Slowness::Network {
+            return self.is_behind;
+        }
         let mut samples = self.samples.iter().rev();
         let delay_ms = samples.find_map(|(_, sample)| sample.delays_ms[cause as usize]);
         delay_ms
@@ -232,6 +263,27 @@ mod tests {
                     Vec::from_iter((0..30).map(|_| store.run_round(cause, own_speed, neighbors)));
                 assert_eq!(findings[29], is_slow.then_some(cause), "{name}");
             }
+        }
+    }
+
+    #[test]
+    fn store_with_an_old_confirmed_timestamp_is_slow_beside_neighbors_of_half_that_age() {
+        for (name, gaps_ms, neighbor_age_ms, is_slow) in [
+            ("busy neighbors", &[410][..], 400, true),
+            ("neighbors of over half its age", &[410], 420, false),
+            ("below the limit", &[340], 200, false),
+            ("single stalls", &[2000, 100, 100, 100, 100, 100, 100], 200, false),
+        ] {
+            let (mut store, mut time_ms) = (TestStore::default(), 0);
+            let neighbor_ages = [Some(Duration::from_millis(neighbor_age_ms)); 2];
+            let mut findings = gaps_ms.iter().cycle().take(30).map(|gap_ms| {
+                time_ms += gap_ms;
+                let (round_ts, max_age) =
+                    (Timestamp::from_physical_ms(time_ms), Duration::from_millis(700));
+                store.comparison.compare_ages(round_ts, max_age, &neighbor_ages);
+                store.run_round(Slowness::Cpu, (330, HEAVY_LOAD), &[Some((100, HEAVY_LOAD)); 2])
+            });
+            assert_eq!(findings.find_map(|it| it), is_slow.then_some(Slowness::Cpu), "{name}");
         }
     }
 

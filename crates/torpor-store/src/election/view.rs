@@ -37,8 +37,13 @@ impl VoterSet {
         let observers = || self.voters.iter().copied().filter(|voter| *voter != store);
         let links = || observers().map(|observer| liveness.find_link(observer, store));
         let is_cut_off = 2 * links().filter(Option::is_none).count() > self.voters.len();
-        let is_fast =
-            |from, to| from == to || liveness.find_link(from, to) == Some(LinkState::Good);
+        // A store's own finding has compared it with its neighbors, so their link needs only to work.
+        let has_finding =
+            |store| liveness.find_status(store).is_some_and(|it| it.slowness.is_some());
+        let is_fast = |from, to| match liveness.find_link(from, to) {
+            Some(LinkState::Slow) => has_finding(store) && !has_finding(to),
+            link => from == to || link == Some(LinkState::Good),
+        };
         let is_slow = links().filter(|link| *link == Some(LinkState::Slow)).count() >= 2
             && observers().all(|from| observers().all(|to| is_fast(from, to)));
         match liveness.find_status(store) {
