@@ -212,3 +212,8 @@ The cost is one more round trip and sync for each split, during which the region
 split that a leader of release 0.1.0 committed has no confirmation until its next entry.
 
 Seeds 0 to 399 violated no safety property. One failed the recovery check during a pull of 300-byte chunks, as in `known_gaps.rs`.
+
+## Returning leaderships starved catch-up
+
+Each listed election restarted a delay of 500 ms for all of the winner's lagging regions at both neighbors, and a return wins some in every
+round. So a restarted store installed no snapshot for 27 s. The delay now belongs to the elected region alone.

@@ -1,0 +1,59 @@
+# No fault raises a node's traffic
+
+At full size, a cold start stopped all commits until the load was removed, and the loss of a zone made each store dial 480 times a
+second. The common cause was that trouble created work: every layer repeated what the layer above it was already repeating.
+The figures below come from one shared, busy machine. They are counts, and each is one run unless it says otherwise.
+
+## The rules
+
+| Rule | It replaces |
+| --- | --- |
+| A batch travels once on each path that has just answered. Every other try draws on a budget of 8 KB/s plus half of the first tries (`ResendBudget`) | Stores resent every batch after 150 or 300 ms, and members after 100 to 500 ms to both peers, with or without a leader |
+| A member retransmits appends only after a later heartbeat has been acknowledged | A retransmission every 100 ms without progress |
+| A relay delivers a request once, and equal reads share a call (`PlacementRelay`) | Each relay retried for 5 s, and only the topology was shared |
+| A hedge goes once to each member, and to stores only while a member is silent (`Hedges`) | Three loops, each of which sent to 15 nodes |
+| One task dials a peer, on one lane at a time (`DialSchedule`). An idle silent connection is closed | Each link dialed every 250 ms without end |
+| A feed does not hedge a group whose store hears its other voter promptly, and has one check of stalled routes in flight | Every stall was hedged, and four checks of 256 ranges were in flight |
+| Votes, the log and timestamps use the control lane, which a member reads on threads of its own | They shared a connection with decisions and calls |
+| Certifications are paced by the witnesses that they ask, and a store's by 4 ms | A member sent one every 2 ms for each required store, and a store one for each sync |
+| A member's campaigns back off, and none is repeated while it hears no peer | One every 225 ms |
+
+No encoding has changed. A store marks a current group by an entry of `joined` without regions, which release 0.4.0 ignores. That
+release also accepts any message on the control lane.
+
+| Script | Release 0.4.0 | Now |
+| --- | --- | --- |
+| `feeds_flood_members_without_leader`: bulk bytes to members | 125 to 229 MB/s | 0 |
+| The same: feed frames, with and without a leader | | 153 and 154 a second |
+| `members_queue_batches_ahead_of_votes`: 15 s after the outage | Campaigns, and no commit in three of four runs | No campaign, and 798 of 813 commits a second |
+| `lost_zone_is_dialed_without_backoff`: dials of a store with 7 lost neighbors | 83 a second | 22 |
+
+The rules were measured together. An earlier experiment with only the relay's single try cut the first figure to 3.9 MB/s.
+
+## Options
+
+**A budget, and not silence without a leader.** Withholding every batch until a probe is answered costs a round trip in each failover, and a
+lossy link needs its quick retries for the bound on the lag. With a budget, a light load behaves as before, and only a heavy one is
+limited. Giving each batch one free try at each member was rejected on paper: a congested service would get three copies of all work,
+which is the factor that the links were limited to.
+
+**The log stays on the votes' lane.** A timestamp needs the renewal of its bound, and the order of appends and heartbeats is what proves a loss.
+A store's decisions and certifications also stay with its timestamps, since they share one frame, and packets are what limits a member.
+
+**The dial interval of a neighbor or a member grows only to 400 ms.** TCP repeats each first packet after 1 s, so a healed link is still
+probed every 200 ms from each end. Other stores back off to 1.6 s, since their calls have other replicas. Lost peers must still be probed,
+because only they can tell a node that a recovery has removed it, so one of them is dialed in each 650 ms.
+
+**A sample of hedged regions** would have needed no word from the store. But the consumer would still poll every store, and polls are the cost.
+
+## What went wrong on the way
+
+- The first interval between a member's certifications, 15 ms, made sequential commits during a zone's loss take 14.8 ms instead of 12.2 ms. It is now
+  9 ms in a small cluster, and 24 ms instead of 10 ms with 16 witnesses.
+- A longer backoff for all waiting writes removed their refusals, but delayed commits after an election of 1 s by up to another second.
+
+## Not done
+
+- A member still has one lock. Calls take it to prepare a read, although long reads execute on an excerpt in another thread.
+- An awake region has no group, so its stall is still hedged.
+- The budget counts a request's bytes, and not those of its result.
