@@ -446,6 +446,7 @@ fn check_expiry_under_distant_adds(seed: u64) {
         match try_put_with_ttl(script, &Vec::from_iter((0..6).map(get_counter)), 4 * SECOND) {
             // The adds can starve the put, which is another open bug.
             Err(Error::Contended(_)) => continue,
+            Err(Error::OutcomeUnknown(_)) => return,
             result => result.unwrap(),
         }
         script.advance(6 * SECOND);

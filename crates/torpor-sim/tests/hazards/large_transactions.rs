@@ -225,5 +225,8 @@ fn snapshot_offer_of_a_region_with_many_large_locks_fits_a_frame() {
     script.repair(crash);
     let offer = script.wait_for_message(OVERSIZED_OFFERS, MAX_LAG);
     assert!(offer.is_none(), "the offer exceeds the frame limit of 256 MiB");
-    assert_eq!(script.get_status(NEXT_REGION, follower).lock_count, 37);
+    // Meanwhile the coordinators have repeated some attempts, whose decisions they do not get.
+    let lock_counts =
+        [participant, follower].map(|it| script.get_status(NEXT_REGION, it).lock_count);
+    assert!(lock_counts[0] > 0 && lock_counts[1] == lock_counts[0], "{lock_counts:?}");
 }

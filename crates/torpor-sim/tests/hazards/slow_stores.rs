@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use torpor_proto::NodeId;
+use torpor_proto::check::Health;
+use torpor_proto::placement::NodeStatus;
 use torpor_routing::Freshness;
 use torpor_sim::{ClusterConfig, Fault, Links, get_key};
 
@@ -10,10 +12,14 @@ use crate::fixture::*;
 use crate::slow_nodes::{measure_max_latency, start_zone_reader};
 
 fn describe_state(script: &mut Script, store: NodeId) -> String {
+    get_node_status(script, store).describe_state()
+}
+
+fn get_node_status(script: &mut Script, store: NodeId) -> NodeStatus {
     let client = script.find_client(script.followers[0]);
     let overview = script
         .execute(client, async |it| it.get_admin_client().get_overview(MAX_LAG).await.unwrap());
-    overview.status.nodes.iter().find(|node| node.info.id == store).unwrap().describe_state()
+    overview.status.nodes.into_iter().find(|node| node.info.id == store).unwrap()
 }
 
 fn create_slow_disk(node: NodeId) -> Fault {
@@ -183,8 +189,12 @@ fn store_is_not_rated_slow_after_its_stall_has_ended() {
         script.advance(1400 * MILLISECOND);
         script.repair(hang);
         script.advance(MAX_LAG);
-        assert_eq!(describe_state(script, store), "up");
+        // If the leaders have reported its lag, the store still counts as catching up.
+        let report = get_node_status(script, store).report.unwrap();
+        assert_eq!((report.slowness, report.health), (None, Health::Healthy));
         assert_eq!(script.find_leader(REGION), Some(store));
+        script.advance(MAX_LAG);
+        assert_eq!(describe_state(script, store), "up");
     });
 }
 
