@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use torpor_flow::{CreditCharge, CreditTuning, Rank, RetryBudget};
 use torpor_proto::request::{Reply, Request, Response};
 use torpor_proto::{Error, MonotonicTime, NodeId};
@@ -38,7 +39,8 @@ impl<N: Network> Router<N> {
         retry: &mut Retry,
         build_request: impl Fn() -> Request,
     ) -> Reply {
-        let mut call = RegionCall { router: self, key, route, target, retry, permit: None };
+        let mut call =
+            RegionCall { router: self, key, route, target, retry, permit: None, stall_time: None };
         // The rare branches are boxed, so that they do not enlarge the future of every request.
         loop {
             call.retry.start_try(matches!(target, Target::Leader | Target::Coordinator));
@@ -195,6 +197,8 @@ struct RegionCall<'a, N: Network> {
     retry: &'a mut Retry,
     /// Of the current try. A refused one keeps it during its backoff, which paces the waiting requests too.
     permit: Option<Box<ThrottlePermit<'a, N>>>,
+    /// When the first pass of a write failed.
+    stall_time: Option<MonotonicTime>,
 }
 
 impl<N: Network> RegionCall<'_, N> {
@@ -202,6 +206,9 @@ impl<N: Network> RegionCall<'_, N> {
         let shared = &self.router.shared;
         self.permit.iter().for_each(|permit| permit.record_success());
         self.router.get_retry_budget().record_success(now);
+        if self.stall_time.is_some() {
+            shared.stalled_writes.record_success();
+        }
         shared.silence_pings.record_success(now);
         shared.latency_pings.record_success(now);
         if self.target == Target::Leader && path.node != self.route.stores[0] {
@@ -270,16 +277,21 @@ impl<N: Network> RegionCall<'_, N> {
     }
 
     async fn start_next_pass(&mut self) -> Result<(), Error> {
-        let Self { router, key, route, target, retry, .. } = self;
+        let Self { router, key, route, target, retry, stall_time, .. } = self;
         let now = router.get_network().now();
         if retry.claim_stall(now) {
             let message = format!("region {} has no reachable leader", route.region);
             return Err(Error::Unavailable(message));
         }
+        let stall_time = (*target != Target::Nearest).then(|| *stall_time.get_or_insert(now));
+        let mut wait = None;
         if router.caller.is_refusable(retry) && !router.get_retry_budget().try_spend(now) {
             retry.extend_backoff(*target == Target::Nearest);
+            let (writes, network) = (&router.shared.stalled_writes, router.get_network());
+            wait = stall_time.map(|time| writes.start_wait(network, time, retry.deadline));
         }
         router.back_off(retry).await?;
+        OptionFuture::from(wait).await;
         retry.start_pass();
         let cached_route = router.find_cached(Position::At(key), |page, i| page.routes[i]);
         let cached_route = cached_route.filter(|new| new.region == route.region);

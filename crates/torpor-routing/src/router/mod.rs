@@ -27,6 +27,7 @@ mod route_load;
 mod route_server;
 mod scan;
 mod slow_links;
+mod stalled_writes;
 mod store_routes;
 mod throttles;
 mod tries;
@@ -103,6 +104,7 @@ struct Shared<N> {
     /// From this time on, a bounded scan with a stalled snapshot tries to get a fresh one.
     fresh_page_time: AtomicU64,
     retry_budgets: RetryBudgets,
+    stalled_writes: stalled_writes::StalledWrites,
     /// Separate budgets, so that the search for a slow node cannot delay a failover.
     silence_pings: PingBudget,
     latency_pings: PingBudget,
@@ -146,6 +148,7 @@ impl<N: Network> Router<N> {
             slow_link_deadline: AtomicU64::default(),
             fresh_page_time: AtomicU64::default(),
             retry_budgets: RetryBudgets::default(),
+            stalled_writes: Default::default(),
             silence_pings: PingBudget::default(),
             latency_pings: PingBudget::default(),
             network,
