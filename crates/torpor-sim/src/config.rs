@@ -222,6 +222,26 @@ impl ClusterConfig {
         config.with_drawn_storage_limits()
     }
 
+    /// Draws a cluster with the limits that [`Cluster::run_fault_at_full_load`](crate::Cluster) needs.
+    pub(crate) fn draw_for_full_load(random: &mut Random) -> Self {
+        let mut config = Self {
+            seed: random.draw_u64(),
+            // The interval of a member's certifications is not scaled, so the load of three slow stores
+            // is too small a reference for them.
+            worker_counts: vec![1; random.choose(&[6, 9])],
+            region_count: random.choose(&[12, 36, 96]),
+            ..Self::with_scaled_limits()
+        };
+        // A frame to the placement service then carries as many writes as in a large cluster.
+        config.store_tuning.placement_frame_cost *= OVERLOAD_CPU_SLOWDOWN;
+        if random.draw_bool(50) {
+            // A relay and the stores of its group share that time.
+            config.store_tuning.max_direct_stores = 1;
+            config.store_tuning.placement_frame_cost /= 5;
+        }
+        config
+    }
+
     /// Draws a cluster in which each replica can move. A region's rows and its history are of about
     /// `min_table_bytes` each, so their sum often crosses that size during a pull.
     pub(crate) fn draw_for_transfers(random: &mut Random) -> Self {

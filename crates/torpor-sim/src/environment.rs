@@ -13,6 +13,7 @@ use torpor_proto::region::{RegionAction, RegionCommand, RegionDescriptor};
 use torpor_proto::request::{Request, Response};
 use torpor_proto::{NodeId, RegionId};
 
+use crate::checker::traffic::TrafficMeter;
 use crate::config::ClusterConfig;
 use crate::coverage::Coverage;
 use crate::digest::Digest;
@@ -56,6 +57,7 @@ pub(crate) struct Environment {
     pub trace: Trace,
     pub coverage: Coverage,
     pub digest: Option<Digest>,
+    pub traffic_meter: Option<TrafficMeter>,
     /// What a starting process is told about the cluster.
     pub topology: Topology,
     /// The members in `topology`: the newest that any member has applied.
@@ -91,6 +93,7 @@ impl Environment {
             trace: Trace::new(config.trace_filter.clone()),
             coverage: Coverage::default(),
             digest: None,
+            traffic_meter: None,
             members: Members::from_topology(&topology),
             topology,
             handshake_peers: Default::default(),
@@ -130,6 +133,9 @@ impl Environment {
         let packet = Box::new(Packet { from, to, sent_at: self.now, payload });
         if let Some(message) = packet.get_message() {
             self.observe_message(from, to, message);
+            if let Some(meter) = &mut self.traffic_meter {
+                meter.record_message(self.now, [from, to], message);
+            }
         }
         self.transmit(packet);
     }

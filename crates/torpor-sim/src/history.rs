@@ -12,6 +12,7 @@ use torpor_proto::read::Row;
 use torpor_proto::txn::{CommittedWrite, Condition, Mutation, Outcome};
 use torpor_proto::{Error, Key, KeyRange, NodeId, RegionId, Term, Timestamp, Value};
 
+use crate::checker::traffic::LoadedFaultRecord;
 use crate::cluster::LoadKind;
 use crate::connectivity::Timeline;
 use crate::coverage::Coverage;
@@ -67,6 +68,7 @@ pub(crate) struct History {
     /// When connections between stores were broken. The timeline shows only faults with a duration.
     pub session_breaks: Vec<VirtualTime>,
     pub overloads: Vec<OverloadRecord>,
+    pub loaded_faults: Vec<LoadedFaultRecord>,
 }
 
 #[derive(Debug)]

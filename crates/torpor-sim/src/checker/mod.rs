@@ -15,6 +15,7 @@ mod silence;
 mod spans;
 #[cfg(test)]
 mod tests;
+pub(crate) mod traffic;
 
 use std::fmt;
 use std::sync::Arc;
@@ -50,6 +51,8 @@ pub enum Property {
     Expiry,
     #[strum(to_string = "recovery")]
     Recovery,
+    #[strum(to_string = "bounded traffic")]
+    Traffic,
     /// A store has repeated a pull that its engine had not taken whole, which hides that from the others.
     #[strum(to_string = "complete transfers")]
     Transfers,
@@ -126,6 +129,7 @@ pub(crate) fn check_history(
         feed::check_feeds(config, history, &model),
         expiry::check_expiries(history, audit, &model),
         overload::check_overloads(history),
+        traffic::check_loaded_faults(history),
     ];
     results.into_iter().filter_map(Result::err).collect()
 }

@@ -108,7 +108,7 @@ impl FaultSchedule {
             random,
         };
         match profile {
-            Profile::General | Profile::Transfers => schedule,
+            Profile::General | Profile::FullLoad | Profile::Transfers => schedule,
             Profile::Restarts => schedule.concentrate_on_restarts(),
             // An episode of `Restores` needs intervals without faults, and only its zone has old disks.
             Profile::Restores => Self {

@@ -4,6 +4,7 @@ mod consumers;
 mod contention;
 mod fault_kinds;
 mod fault_schedule;
+mod full_load;
 mod member_replacer;
 mod operations;
 mod operator;
@@ -43,6 +44,8 @@ pub enum Profile {
     Restores,
     /// Dense and slow moves of regions with many rows, whose history expires meanwhile.
     Transfers,
+    /// One fault at a time under full load, which must multiply no node's traffic.
+    FullLoad,
 }
 
 impl Profile {
@@ -51,6 +54,7 @@ impl Profile {
             3 | 11 => Self::Restores,
             7 | 15 => Self::Restarts,
             13 => Self::Transfers,
+            5 if seed % 32 == 21 => Self::FullLoad,
             _ => Self::General,
         }
     }
@@ -90,9 +94,10 @@ pub fn run_seed(seed: u64, options: &RunOptions) -> RunReport {
             Profile::General | Profile::Restores => ClusterConfig::draw(&mut random),
             Profile::Restarts => ClusterConfig::draw_for_restarts(&mut random),
             Profile::Transfers => ClusterConfig::draw_for_transfers(&mut random),
+            Profile::FullLoad => ClusterConfig::draw_for_full_load(&mut random),
         }
     };
-    if config.seed.is_multiple_of(2) {
+    if profile != Profile::FullLoad && config.seed.is_multiple_of(2) {
         config = config.with_placement_relays();
     }
     // An upgrade that is not finalized.
@@ -129,6 +134,10 @@ fn run_scenario(
     duration: Duration,
 ) -> Vec<Violation> {
     cluster.bootstrap();
+    if profile == Profile::FullLoad {
+        full_load::run_faults_at_full_load(cluster, random, duration);
+        return cluster.find_violations();
+    }
     let mut contention = Contention::draw(random.fork(), cluster);
     contention.check_fault_free_burst(cluster);
     let end_time = cluster.get_time() + duration;

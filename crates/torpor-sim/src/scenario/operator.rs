@@ -41,7 +41,7 @@ impl Operator {
     pub fn draw(mut random: Random, cluster: &Cluster, profile: Profile) -> Self {
         let mut actions = random.draw_swarm(Action::VARIANTS);
         let (change_weight, idle_percent, intervals_ms) = match profile {
-            Profile::General | Profile::Restores => (2, 30, [300, 1500, 6000]),
+            Profile::General | Profile::FullLoad | Profile::Restores => (2, 30, [300, 1500, 6000]),
             Profile::Restarts => (12, 0, [100, 300, 600]),
             Profile::Transfers => {
                 actions.push((Action::Move, 24));
