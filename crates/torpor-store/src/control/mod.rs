@@ -304,6 +304,15 @@ impl Control {
     pub fn flush(&mut self, now: MonotonicTime) {
         self.detector.advance_time(now);
         if now >= self.next_heartbeat_at {
+            // A long round requests no timestamp, which would look like a lack of them. Beside a silent
+            // neighbor that deposes this store for nothing, since a successor needs its vote and its rounds.
+            if matches!(self.phase, Phase::Running(_))
+                && !self.is_round_timestamp_requested
+                && self.liveness.neighbors.values().any(Option::is_none)
+                && self.liveness.status.health == Health::Healthy
+            {
+                self.placement.request_timestamp(TimestampWaiter::Driver(None));
+            }
             self.send_checks(now);
         }
         if self.get_round_deadline().is_some_and(|deadline| now >= deadline) {
