@@ -225,10 +225,15 @@ impl Replica {
     }
 
     /// An ordinary campaign follows. It waits long, since it would wake every region of a late list.
+    /// A step also gets the time that the previous one has taken, which shows how busy both stores are.
     fn start_list_timer(&self, context: &mut Context) {
-        let deadline = context.env.now
-            + context.env.config.tuning.get_response_timeout()
-            + self.get_load_allowance(context);
+        let timeout = context.env.config.tuning.get_response_timeout();
+        let mut deadline = context.env.now + timeout + self.get_load_allowance(context);
+        if let Some(previous) =
+            context.elections.timers.find_required_deadline(self.get_region_id())
+        {
+            deadline = deadline + (deadline - previous).min(timeout);
+        }
         context.elections.timers.schedule(
             self.get_region_id(),
             deadline,

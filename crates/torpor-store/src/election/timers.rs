@@ -43,6 +43,10 @@ impl Timers {
         self.timers.get(&region).is_some_and(|timer| timer.2 == Trigger::Required)
     }
 
+    pub(super) fn find_required_deadline(&self, region: RegionId) -> Option<MonotonicTime> {
+        self.timers.get(&region).filter(|timer| timer.2 == Trigger::Required).map(|timer| timer.0)
+    }
+
     pub(super) fn is_waiting_for_turn(&self, region: RegionId) -> bool {
         matches!(self.timers.get(&region), Some((_, TimerKind::Waiting, Trigger::Timeout)))
     }
