@@ -413,7 +413,15 @@ impl FailureDetector {
 
     pub fn get_health(&self) -> Health {
         let round_duration = self.round_started_at.map(|time| self.running_time - time);
-        if round_duration > Some(self.tuning.get_stall_timeout()) {
+        // While a zone is down, each region needs this store, and giving it up would only end their elections.
+        let is_needed = || {
+            let silent_count = self.neighbors.values().filter(|it| !self.is_answering(it)).count();
+            silent_count > 0 && 2 * silent_count >= self.neighbors.len()
+        };
+        let timeout = self.tuning.get_stall_timeout();
+        if round_duration.is_some_and(|it| {
+            it > timeout && (it > SATURATED_TIMEOUT_FACTOR * timeout || !is_needed())
+        }) {
             Health::WorkerStalled
         } else if !self.engine_health.can_follow() || self.is_sync_stalled() {
             Health::DiskStalled
