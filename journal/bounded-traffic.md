@@ -16,6 +16,7 @@ The figures below come from one shared, busy machine. They are counts, and each 
 | A feed does not hedge a group whose store hears its other voter promptly, and has one check of stalled routes in flight | Every stall was hedged, and four checks of 256 ranges were in flight |
 | Votes, the log and timestamps use the control lane, which a member reads on threads of its own | They shared a connection with decisions and calls |
 | Certifications are paced by the witnesses that they ask, and a store's by 4 ms | A member sent one every 2 ms for each required store, and a store one for each sync |
+| A write beyond the retry budget waits for half of its stall, or until another stalled write succeeds (`StalledWrites`) | Each tried three replicas every 100 ms |
 | A member's campaigns back off, and none is repeated while it hears no peer | One every 225 ms |
 
 No encoding has changed. A store marks a current group by an entry of `joined` without regions, which release 0.4.0 ignores. That
@@ -46,11 +47,29 @@ because only they can tell a node that a recovery has removed it, so one of them
 
 **A sample of hedged regions** would have needed no word from the store. But the consumer would still poll every store, and polls are the cost.
 
+## The check in the simulator
+
+The profile `full-load` injects one fault at a time under an open-loop load on slow cores. In each second, a node's messages and bytes must stay within three times those
+of the busiest node of its role. It found three causes that no script had shown:
+
+| Cause | Before its fix |
+| --- | --- |
+| A member's certifications while another member is down | 5 to 8 times its messages |
+| The tries of waiting writes, without a placement leader | 3.3 to 3.9 times a store's messages |
+| Appends to a member with a hung disk | 5.3 times the leader's bytes |
+
+Catching up is exempt: snapshots, the bytes of appends and frames after the repair, and the share of a second in which a backlog of writes is served.
+The simulator has no dials, so `DialSchedule` has its own tests. The profile has six or nine stores. With three, a zone's loss gives a member 3.1 times its messages, since
+the load is scaled down by 64 and the interval of certifications is not.
+
 ## What went wrong on the way
 
-- The first interval between a member's certifications, 15 ms, made sequential commits during a zone's loss take 14.8 ms instead of 12.2 ms. It is now
-  9 ms in a small cluster, and 24 ms instead of 10 ms with 16 witnesses.
-- A longer backoff for all waiting writes removed their refusals, but delayed commits after an election of 1 s by up to another second.
+- An interval of 15 ms between a member's certifications made 100 sequential commits during a zone's loss take 14.8 ms each instead of 12.2 ms. At 9 ms, the
+  member's messages rose by up to 3.8 times. It is now 15 ms after a burst of eight, and 24 ms instead of 10 ms with 16 witnesses. So such commits are a few milliseconds slower.
+- A longer backoff for all waiting writes removed their refusals, but delayed the commits after an election of 1 s. Hence the first success wakes the others.
+- The new schedule made `campaigns_that_saturate_the_workers_elect_every_region` fail, at one of six seeds. A round of 1.2 s had three effects in turn: the store
+  reported a lack of timestamps that it had not requested, a listed vote outlasted its timer, and the store declared itself stalled. Each now has its own rule, and
+  the script passed only with all three. They were not tried alone, apart from the first.
 
 ## Not done
 

@@ -11,4 +11,6 @@ followers of a store that says so need only a working link to each other.
 So a store computes the figure for itself and for each neighbor alike, its own stalls do not distort the neighbors' figures, and no encoding changes.
 Publishing the true age would have needed a new version of the check, and would not act before `upgrade finalize`.
 
+In that script the slow store now last led after 2 s, and the consumer lagged by at most 0.91 s instead of 2.8 s. That is one run on a shared machine.
+
 The rule of five times stays. It finds a store whose rounds take 50 ms, which delays requests long before it delays a consumer.

@@ -14,5 +14,9 @@ The first version made the failover of a paused leader take 406 ms instead of 30
 Both had one cause: a batch that had left on the old path held up the answered ones behind it, or moved the store back. Now no batch
 starts while the oldest one probes for a path, and all follow when the path changes.
 
+A late answer on the old path could still move the store back, so the batches that were in flight at a change choose no path.
+
 **Queries** have their own batches, which a member already answered without an entry. The fixed 25 ms between late batches of decisions is now 8 to 24 ms,
 by the age of the oldest.
+
+Together with the [bounds on traffic](bounded-traffic.md), a simulated overload of cross-region puts served 2,371 instead of 1,638 of 10,000.
