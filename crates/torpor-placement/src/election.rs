@@ -189,6 +189,13 @@ impl ElectionTimer {
         }
     }
 
+    /// This member ignores the pre-vote of a rival with an equal log, so its own must not wait for a backoff.
+    pub fn handle_rival_pre_vote(&mut self, now: RunningTime) {
+        if std::mem::take(&mut self.ignored_campaign_count) > UNDELAYED_TRY_COUNT {
+            self.deadline = self.deadline.min(now);
+        }
+    }
+
     /// This member has refused its vote to a shorter log, as after a transfer, which has no pre-vote.
     pub fn advance_campaign_time(&mut self, now: RunningTime) {
         if self.is_election_running && now >= self.abstention_end {

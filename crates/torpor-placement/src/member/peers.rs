@@ -195,7 +195,7 @@ impl Member {
                     && (last, message.term.0)
                         == (self.raft.get_last_position(), self.get_term().0 + 1);
                 if has_precedence {
-                    return;
+                    return self.election.handle_rival_pre_vote(now);
                 }
                 if self.is_leader()
                     || (self.election.has_live_leader(now) && !self.is_leader_late())
