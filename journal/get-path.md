@@ -7,7 +7,7 @@ the budget was 2.5. No function had more than 4% of the samples except `memmove`
 allocations, moved through three lists, entered a token table and three hash maps, and caused two messages that were each an
 action and an inbox item.
 
-**The budget was missed: gets alone fell from 8.4–8.9 to 7.3–8.5 µs on 32 cores.** The allocations are gone, but they were not
+**The budget was missed: gets alone fell from 8.4–8.9 to 7.3–8.5 µs on 32 cores, and from 8.1–8.7 to 4.6–5.5 on four.** The allocations are gone, but they were not
 the larger part of the cost there.
 
 ## Design
@@ -48,10 +48,12 @@ On four cores of a shared, busy machine, with two workers a store and 200,000 re
 | --- | --- | --- | --- |
 | Hot gets only | 10.0, 9.5 | 9.3, 9.2 | |
 | The same, one later pair | | 9.0 | 6.2 |
+| The same, only 300,000 written rows, with shared loops and the round's other changes | 8.7, 8.1, 8.5 | | 5.5, 4.6, 5.4 |
 | The mix, closed loop | 68, 52 | 79, 83 | |
 | The same, later, at a steadier load of the machine | 65, 62, 57 | 64, 63, 57 | 63, 65, 63 |
 
-So the mix shows no effect that these runs can resolve.
+So the mix shows no effect that these runs can resolve. Beside the third row, one run of the prototype with a ReadIndex for each read took 0.44 µs.
+In that row, about 0.6 µs went to the threads that serve cache misses, so some gets were not cached.
 
 ## What stands in the way
 
