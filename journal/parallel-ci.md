@@ -22,3 +22,21 @@ that were busy, which shows a job that needs more. Scripts that only wait still 
 - **The upgrade.** A second binary would double the build. So the short form opens the previous release's fixture, and restarts and finalizes it under load. It covers both versions'
   encodings, but **no node of the previous release**. That still needs `make release-upgrade-test`.
 - **Mutations.** The build contains all those of the simulator's crates, so one that no longer compiles fails CI. Twelve run, one for each protocol.
+
+## Results
+
+These are single runs on a 32-core machine that was busy with builds. At 018f3f8b, the 318 process jobs and the Python tests passed in 486 s and 234 core-minutes, sixteen at a time
+and without recorded durations.
+
+`make quick` needed 19 CPU-minutes for its first build, and 3.9 after edits of the store and of a script. The second took 71 s at a load average of 80, with 14 of the scripts. **The goal of a minute has
+not been measured on an idle machine.** All scripts take about 10 CPU-minutes more.
+
+The first builds of the mutations found two new entries that matched but did not compile. `torpor-mutation --check` now finds that in a minute. Of the 427 mutations that name a test outside
+`torpor-bulk`, 421 were detected at 3379571d:
+
+| Survivor | Cause |
+| --- | --- |
+| `message_bypasses_gate`, `admission_ignores_longer_log` | The write was lost, but the script read it at a store whose engine had kept the row. It now reads at both |
+| `clock_step_collects_history` | It removed the rule of version 5, which the test had run by accident. It now removes that of version 6 |
+| `work_is_admitted_without_limit` | **Open.** Probably the clients' credit bounds the work too |
+| `recovery_precedes_flush_of_pruning`, `store_without_timestamps_campaigns` | **Open**, and not diagnosed. The second survives at nine seeds of its script |

@@ -92,3 +92,20 @@ member that asked for its certification only once, and the record of each peer's
 
 **A surprise:** the simulator and the unit tests had run version 5 throughout 0.4.0, because that was the default of `LocalVersion`. The default is now the newest
 version. One expected failure then passed, as its record had predicted. Another one, of a late expiry, now met the starvation of its own put first. It skips such a round, and tries 16 seeds.
+
+## Values that were disguised for 0.3.0
+
+Five values had no field of their own, so that 0.3.0 could decode their messages. **Only one has a field now, and none has a new encoding.**
+
+| Value | State |
+| --- | --- |
+| A restored feed's creation time | A field of `RestoredFeed`. Only its conversion for the codec knows the extra entry. Clients of 0.4.0 decode the definition in replies to requests that have not changed, so version 7 cannot change its bytes |
+| A feed's name hash in a checkpoint | It was a field already. A new text form would be refused by clients of 0.4.0, which must keep working after the finalization |
+| Unsubscription | Unchanged. A client would have to know the active version, which `Network` does not tell it |
+| A stopping member, and a gap's end | Unchanged. Both could get variants, but would keep their old encodings for version 6 too, so the code would only grow |
+
+The first change fixed a wrong answer. After two restores, a Kafka sink ended its search of the topic at the feed's creation in the second cluster. Behind 1,000 older records of
+another feed it missed the topic's progress, and continued a topic with a lost change. A restored feed now also has its creation in the first cluster. The first two
+attempts at a test passed without the fix, since the search reads the last 256 records whatever their age.
+
+From the real 0.4.0, `make release-upgrade-test` passed at 380f0593 with no error, no violation and a worst lag of 403 ms, on two cores of a busy machine.
