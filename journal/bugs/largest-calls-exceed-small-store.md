@@ -39,7 +39,9 @@ read, so four of them delay their connection's other calls for up to 500 ms.
 
 **Test.** `tests/processes/limits/largest_feeds_exceed_small_store.py`.
 
-## Open
+## Later
+
+[One hierarchy](../memory-hierarchy.md) has since fixed what follows.
 
 Without the total, the second case takes 315 MiB, and the first 130. So `largest_calls_of_every_kind.py` is expected to fail. The 100 MiB of ranges that other stores and Rust
 clients may subscribe to, and the caches, are separate too: three such feeds and the largest `Batch` messages gave 246 MiB with empty caches.

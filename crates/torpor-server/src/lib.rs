@@ -35,6 +35,7 @@ mod latency;
 mod listeners;
 mod log_output;
 mod log_writer;
+mod memory;
 mod metrics;
 mod node;
 mod options;

@@ -12,6 +12,10 @@ use torpor_tls::Credentials;
 const MIB: usize = 1 << 20;
 /// The code, the stacks, the allocator's own memory, and the requests in progress on a busy store.
 const PROCESS_OVERHEAD_BYTES: usize = 112 * MIB;
+/// The part of that which no buffer can use.
+const IDLE_PROCESS_BYTES: usize = 48 * MIB;
+/// The largest message fits beside two `Feed` calls with the largest ranges, and the reserved minimums.
+const MIN_BUFFER_BYTES: usize = 156 * MIB;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -69,6 +73,20 @@ impl NodeOptions {
         (core_count / 2).min(self.memory_bytes / (256 * MIB)).clamp(1, 8)
     }
 
+    /// Returns what the engine and the recent writes share. A budget too small for the process keeps some caches.
+    fn get_cache_bytes(&self) -> usize {
+        (self.memory_bytes / 4 * 3)
+            .saturating_sub(PROCESS_OVERHEAD_BYTES)
+            .max(self.memory_bytes / 4)
+    }
+
+    /// Returns the total of the [`NodeMemory`](crate::memory::NodeMemory).
+    pub fn get_buffer_bytes(&self) -> usize {
+        (self.memory_bytes - self.get_cache_bytes())
+            .saturating_sub(IDLE_PROCESS_BYTES)
+            .max(MIN_BUFFER_BYTES)
+    }
+
     /// Returns the budget of the clients' requests and responses. It holds the largest message.
     pub fn get_client_bytes(&self) -> usize {
         (self.memory_bytes / 8).max(torpor_api::MAX_MESSAGE_BYTES / 4 * 5)
@@ -80,15 +98,8 @@ impl StoreOptions {
         self.worker_count.unwrap_or_else(|| self.node.get_thread_count())
     }
 
-    /// Returns what the engine and the recent writes share. A quarter of the memory is left for the
-    /// replicas, the queues and fragmentation. A budget too small for the process keeps some caches.
-    fn get_cache_bytes(&self) -> usize {
-        let memory_bytes = self.node.memory_bytes;
-        (memory_bytes / 4 * 3).saturating_sub(PROCESS_OVERHEAD_BYTES).max(memory_bytes / 4)
-    }
-
     pub fn get_engine_bytes(&self) -> usize {
-        self.get_cache_bytes() / 6 * 5
+        self.node.get_cache_bytes() / 6 * 5
     }
 
     /// Returns the budget of each worker's inbox and of the log's. It holds two of the largest writes.
@@ -109,7 +120,7 @@ impl StoreOptions {
             engine_volume_bytes.min(self.disk_limit.capacity_bytes.unwrap_or(u64::MAX));
         let memory_bytes = self.node.memory_bytes;
         Tuning {
-            recent_write_bytes: self.get_cache_bytes() / 6 / self.get_worker_count(),
+            recent_write_bytes: self.node.get_cache_bytes() / 6 / self.get_worker_count(),
             unsent_write_bytes: self.get_queue_bytes(),
             max_log_tail_bytes: self
                 .tuning

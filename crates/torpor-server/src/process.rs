@@ -24,6 +24,7 @@ use crate::data_directory::{DataDirectory, Identity, NodeRemoved};
 use crate::descriptors::DescriptorBudget;
 use crate::event_loop::{EventLoop, LoadMonitor};
 use crate::listeners::Listeners;
+use crate::memory::NodeMemory;
 use crate::metrics::Metrics;
 use crate::node::{Core, Node};
 use crate::options::NodeOptions;
@@ -96,6 +97,7 @@ pub struct Process {
     /// One for each worker of a store. A placement member has none.
     pub event_loops: Vec<Arc<EventLoop>>,
     pub credit: Arc<SharedIssuer>,
+    pub memory: Arc<NodeMemory>,
     pub data_directory: DataDirectory,
     pub addresses: NodeAddresses,
     pub credentials: Option<Credentials>,
@@ -219,6 +221,7 @@ impl Process {
         let process = Arc::new(Self {
             metrics,
             event_loops,
+            memory: NodeMemory::new(options).into(),
             credit: Arc::default(),
             peer_runtime: peer_runtime.clone(),
             control_runtime: control_runtime.clone(),
@@ -249,7 +252,7 @@ impl Process {
         if let Some((credentials, saved_pem)) = options.credentials.clone().zip(saved_revocations) {
             tokio::spawn(save_revocations(process.clone(), credentials, saved_pem));
         }
-        let limits = grpc::SharedLimits::new(options, &process);
+        let limits = grpc::SharedLimits::new(&process);
         let client_listener = TcpListener::from_std(listeners.client)?;
         spawn_server(grpc::serve_grpc(client_listener, process.clone(), limits));
         spawn_server(http::serve_http(TcpListener::from_std(listeners.http)?, process.clone()));

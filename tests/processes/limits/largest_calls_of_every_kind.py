@@ -1,6 +1,6 @@
 """A store with --memory 256MB stays within it under the largest Feed, Batch and unary messages at once.
 
-Each kind of call has its own budget, and must succeed again once the load has ended.
+Each kind of call must succeed again once the load has ended.
 """
 
 import contextlib

@@ -57,7 +57,7 @@ pub enum Admission {
 pub struct FeedSource<N> {
     pub feed: Feed<N>,
     pub limits: Arc<SharedLimits>,
-    /// This call's share of `feed_event_memory`.
+    /// This call's share of `memory.feed_events`.
     pub memory: Arc<MemoryAccount>,
     pub unsent_txns: Arc<UnsentTxns>,
 }
@@ -94,13 +94,13 @@ impl<N: Network> FeedSource<N> {
         let charger = frame_memory.clone();
         self.feed.charge_frames(move |frame_bytes| charger.try_charge_frame(frame_bytes));
         // What the call can release is no reason to end it, so that has its own account.
-        let txn_memory = self.limits.feed_event_memory.open_account();
+        let txn_memory = self.limits.memory.feed_events.open_account();
         let mut txn_charge = None;
         loop {
             let txn_bytes = self.unsent_txns.count_held_bytes();
             txn_charge.replace(txn_memory.create_charge(txn_bytes));
             frame_memory.update_charge(self.count_kept_bytes(unsent_bytes), txn_bytes);
-            let is_scarce = txn_memory.watch_scarcity();
+            let is_scarce = txn_memory.watch_pressure();
             let request = timeout(PAUSE_INTERVAL, requests.recv());
             let Ok(request) = self.feed.finish_calls_during(request).await else {
                 if self.unsent_txns.has_progress.swap(false, Relaxed) {
@@ -172,7 +172,7 @@ impl<N: Network> FeedSource<N> {
     async fn wait_for_capacity(&mut self, lag_marker: &mut Option<Arc<()>>) -> Option<Admission> {
         let lag_ms = self.measure_lag_ms();
         let Self { feed, limits, memory, .. } = self;
-        let (mut buffer_bytes, mut admission) = (limits.memory.get_limit_bytes(), None);
+        let (mut buffer_bytes, mut admission) = (limits.memory.calls.get_limit_bytes(), None);
         let mut read_bytes = None;
         if lag_ms > MAX_RESOLVED_LAG_MS || feed.is_scanning() {
             lag_marker.get_or_insert_with(|| limits.lagging_feeds.clone());
@@ -210,7 +210,7 @@ pub async fn hold_until_stall<T, F: Future>(resource: &mut Option<T>, read: F) -
 /// A call holds a read until its client has taken it. So once a third of the budget is in use, the reads
 /// shrink, and N calls that pause one after another take only about ln(N) / 8 of it.
 fn choose_read_bytes(limits: &SharedLimits, memory: &MemoryAccount) -> Option<usize> {
-    let limit_bytes = limits.feed_event_memory.get_limit_bytes();
+    let limit_bytes = limits.memory.feed_events.compute_available_bytes();
     let share_bytes = limit_bytes / (8 * Arc::strong_count(&limits.lagging_feeds));
     (memory.count_free_bytes() < limit_bytes / 3 * 2).then_some(share_bytes.max(MIN_READ_BYTES))
 }

@@ -64,12 +64,12 @@ impl FrameMemory {
     }
 
     fn get_headroom_bytes(&self, bytes: usize) -> usize {
-        (HEADROOM_FACTOR * bytes).min(self.limits.feed_event_memory.get_limit_bytes() / 2)
+        (HEADROOM_FACTOR * bytes).min(self.limits.memory.feed_events.compute_available_bytes() / 2)
     }
 
     /// A refusal makes the budget scarce, whatever this call holds, so that paused calls release theirs.
     fn has_capacity(&self, frame_bytes: usize) -> bool {
-        let account = self.limits.feed_event_memory.open_account();
+        let account = self.limits.memory.feed_events.open_account();
         account.check_capacity(frame_bytes + self.get_headroom_bytes(frame_bytes)).is_ok()
     }
 

@@ -44,7 +44,7 @@ pub async fn serve_feed<N: Network>(
     let prefix_bytes: usize = request.prefixes.iter().map(Bytes::len).sum();
     let range_bytes: usize = request.ranges.iter().map(|it| it.start.len() + it.end.len()).sum();
     check_feed_bounds(prefix_bytes + range_bytes)?;
-    let request_charge = client.limits.feed_request_memory.open_account().create_charge(0);
+    let request_charge = client.limits.memory.feed_requests.open_account().create_charge(0);
     request_charge.try_add_bytes(prefix_bytes)?;
     let (options, format) = parse_feed_request(request)?;
     // Lists above their limits are not charged, so they must not wait for anything.
@@ -100,7 +100,7 @@ pub async fn serve_feed<N: Network>(
     // A consumer needs its session even if the call fails before the first checkpoint.
     let empty_response = Ok(encode_message(&v1::FeedResponse { events: Vec::new(), session }));
     let first_chunks = stream::iter(start.consumer.map(|_| empty_response));
-    let (limits, memory) = (client.limits.clone(), client.limits.feed_event_memory.open_account());
+    let (limits, memory) = (client.limits.clone(), client.limits.memory.feed_events.open_account());
     let call = (recorder.as_ref().zip(start.consumer)).map(|(recorder, consumer)| {
         limits.feed_sessions.register_call(&recorder.name, consumer, permit.clone())
     });

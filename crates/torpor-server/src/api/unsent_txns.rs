@@ -164,7 +164,7 @@ impl<N: Network> FeedEncoder<N> {
         summary: &ChangeSummary,
         read_bytes: usize,
     ) -> Result<(VecDeque<Change>, Option<Admission>), Error> {
-        let memory = self.limits.feed_event_memory.open_account();
+        let memory = self.limits.memory.feed_events.open_account();
         let mut admission = Some(admit_read(&self.limits, &memory, false, read_bytes).await);
         let region_memory = RegionMemory::new(self.limits.create_feed_region_charge(true));
         let read = Box::pin(self.txn_reader.read_txn(commit_ts, &summary.range, region_memory));

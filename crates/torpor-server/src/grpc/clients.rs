@@ -5,8 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit};
-use torpor_api::MAX_MESSAGE_BYTES;
-use torpor_flow::{Cost, MemoryAccount, MemoryBudget, MemoryCharge, WorkClass};
+use torpor_flow::{Cost, MemoryAccount, MemoryCharge, WorkClass};
 use torpor_proto::Error;
 use torpor_proto::request::ClientId;
 use torpor_routing::AsyncWindow;
@@ -18,7 +17,7 @@ use super::window::ReceiveWindow;
 use crate::api::FeedSessions;
 use crate::credit::SharedIssuer;
 use crate::event_loop::EventLoop;
-use crate::options::NodeOptions;
+use crate::memory::NodeMemory;
 use crate::process::Process;
 
 /// The unary calls of one connection that wait for a reservation.
@@ -32,41 +31,23 @@ const BUDGET_BYTES_PER_CHUNK_LEASE: usize = 5 << 20;
 const MAX_MINIMAL_READS: usize = 4;
 /// A call with such a permit holds a few transactions of up to 8 MiB.
 const BUDGET_BYTES_PER_FRAME_PERMIT: usize = 40 << 20;
-/// The largest transaction fits.
-const WATCH_CHANGE_RESERVE_BYTES: usize = 16 << 20;
-/// The largest message fits beside some others.
-const MIN_INPUT_BYTES: usize = MAX_MESSAGE_BYTES / 4 * 5;
 
 pub struct SharedLimits {
-    pub memory: Arc<MemoryBudget>,
-    /// The events that `Feed` and `Watch` calls have not sent.
-    pub feed_event_memory: Arc<MemoryBudget>,
-    /// The changes of watches while `feed_event_memory` is used up.
-    pub watch_change_reserve: Arc<MemoryBudget>,
-    /// The requests that `Feed` calls keep for their lifetime, and the watches. Nothing waits for it.
-    pub feed_request_memory: Arc<MemoryBudget>,
-    /// The messages of `Batch` and `Watch` streams. One stream of the largest messages would leave little
-    /// of `memory` to anybody else.
-    batch_input_memory: Arc<MemoryBudget>,
-    direct_memory: Arc<MemoryBudget>,
-    open_call_memory: Arc<MemoryBudget>,
-    /// What `Feed` calls keep for each of their regions.
-    feed_region_memory: Arc<MemoryBudget>,
+    pub memory: Arc<NodeMemory>,
     /// The share of all unnamed feeds, which leaves at least as much to the named ones.
     unnamed_feed_region_memory: Arc<MemoryAccount>,
     /// The same for all `GetFeedStatus` calls.
     pub feed_status_region_memory: Arc<MemoryAccount>,
     pub feed_sessions: Arc<FeedSessions>,
-    /// Orders the `Feed` calls that wait for `feed_event_memory`.
+    /// Orders the `Feed` calls that wait for `memory.feed_events`.
     pub feed_memory_queue: Mutex<()>,
-    /// Each permit allows one minimal read while `feed_event_memory` is used up.
+    /// Each permit allows one minimal read while `memory.feed_events` is used up.
     pub minimal_scan_reads: Arc<Semaphore>,
     pub minimal_replay_reads: Arc<Semaphore>,
-    /// Each permit lets one `Feed` call keep large frames while `feed_event_memory` is used up.
+    /// Each permit lets one `Feed` call keep large frames while `memory.feed_events` is used up.
     pub large_frame_permits: Arc<Semaphore>,
     /// Each permit keeps up to 2 MiB of values in memory, for which a `Feed` call has placeholders.
     pub feed_chunk_leases: Arc<Semaphore>,
-    window_memory: Arc<MemoryBudget>,
     pub credit: Arc<SharedIssuer>,
     pub call_turns: TurnQueue,
     pub catch_up_turns: TurnQueue,
@@ -95,6 +76,8 @@ pub struct ClientConnection {
     /// Unary calls and `Direct` streams. With its own account, no kind of call can block another.
     pub memory: Arc<MemoryAccount>,
     pub(super) acknowledgement_memory: Arc<MemoryAccount>,
+    /// The replies of a `Direct` stream of feed polls.
+    pub(super) feed_frame_memory: Arc<MemoryAccount>,
     /// The operations of `Batch` streams, from their start until their results are sent.
     pub batch_memory: Arc<MemoryAccount>,
     /// The messages whose operations have not all started.
@@ -117,24 +100,15 @@ pub struct ClientConnection {
 }
 
 impl SharedLimits {
-    pub fn new(options: &NodeOptions, process: &Process) -> Arc<Self> {
-        let Process { client_runtime, feed_runtime, event_loops, .. } = process;
-        let memory_bytes = options.get_client_bytes();
-        let input_bytes = (memory_bytes / 2).max(MIN_INPUT_BYTES);
+    pub fn new(process: &Process) -> Arc<Self> {
+        let Process { client_runtime, feed_runtime, event_loops, memory, .. } = process;
+        let memory_bytes = memory.calls.get_limit_bytes();
         let thread_count = client_runtime.metrics().num_workers();
         let bulk_bytes = MAX_BULK_WRITE_BYTES.min(thread_count * BULK_WRITE_BYTES_PER_THREAD);
-        let feed_region_memory = MemoryBudget::new(options.memory_bytes / 2);
         Arc::new(Self {
-            memory: MemoryBudget::new(memory_bytes),
-            feed_event_memory: MemoryBudget::new(memory_bytes.max(options.memory_bytes / 4)),
-            watch_change_reserve: MemoryBudget::new(WATCH_CHANGE_RESERVE_BYTES),
-            feed_request_memory: MemoryBudget::new(memory_bytes),
-            batch_input_memory: MemoryBudget::new(input_bytes),
-            direct_memory: MemoryBudget::new(input_bytes),
-            open_call_memory: MemoryBudget::new(memory_bytes),
-            unnamed_feed_region_memory: feed_region_memory.open_account(),
-            feed_status_region_memory: feed_region_memory.open_account(),
-            feed_region_memory,
+            memory: memory.clone(),
+            unnamed_feed_region_memory: memory.feed_regions.open_account(),
+            feed_status_region_memory: memory.feed_regions.open_account(),
             feed_sessions: Arc::default(),
             feed_memory_queue: Mutex::default(),
             minimal_scan_reads: Semaphore::new(MAX_MINIMAL_READS).into(),
@@ -142,7 +116,6 @@ impl SharedLimits {
             large_frame_permits: Semaphore::new(memory_bytes / BUDGET_BYTES_PER_FRAME_PERMIT)
                 .into(),
             feed_chunk_leases: Semaphore::new(memory_bytes / BUDGET_BYTES_PER_CHUNK_LEASE).into(),
-            window_memory: MemoryBudget::new(memory_bytes / 2),
             credit: process.credit.clone(),
             call_turns: TurnQueue::new(thread_count),
             catch_up_turns: TurnQueue::new(thread_count),
@@ -161,14 +134,14 @@ impl SharedLimits {
         self.old_value_feeds.clone().try_acquire_owned().map_err(|_| {
             Error::Overloaded(format!(
                 "the store already serves {} Feed calls with old values; use another store, or raise --memory",
-                self.memory.get_limit_bytes() / BUDGET_BYTES_PER_OLD_VALUE_FEED
+                self.memory.calls.get_limit_bytes() / BUDGET_BYTES_PER_OLD_VALUE_FEED
             ))
         })
     }
 
     pub fn create_feed_region_charge(&self, is_named: bool) -> MemoryCharge {
         match is_named {
-            true => self.feed_region_memory.open_account().create_charge(0),
+            true => self.memory.feed_regions.open_account().create_charge(0),
             false => self.unnamed_feed_region_memory.create_charge(0),
         }
     }
@@ -177,17 +150,18 @@ impl SharedLimits {
         Arc::new(ClientConnection {
             id: ClientId(self.next_client_id.fetch_add(1, Ordering::Relaxed).into()),
             limits: self.clone(),
-            memory: self.memory.open_account(),
-            acknowledgement_memory: self.memory.open_account(),
-            batch_memory: self.memory.open_account(),
-            batch_input_memory: self.batch_input_memory.open_account(),
-            direct_memory: self.direct_memory.open_account(),
-            open_call_memory: self.open_call_memory.open_account(),
-            watch_request_memory: self.feed_request_memory.open_account(),
-            watch_snapshot_memory: self.feed_event_memory.open_account(),
+            memory: self.memory.calls.open_account(),
+            acknowledgement_memory: self.memory.acknowledgements.open_account(),
+            feed_frame_memory: self.memory.feed_frames.open_account(),
+            batch_memory: self.memory.calls.open_account(),
+            batch_input_memory: self.memory.batch_input.open_account(),
+            direct_memory: self.memory.direct_input.open_account(),
+            open_call_memory: self.memory.open_calls.open_account(),
+            watch_request_memory: self.memory.feed_requests.open_account(),
+            watch_snapshot_memory: self.memory.feed_events.open_account(),
             window: ReceiveWindow::new(
-                self.memory.get_limit_bytes(),
-                self.window_memory.open_account(),
+                self.memory.calls.get_limit_bytes(),
+                self.memory.receive_windows.open_account(),
             ),
             pinger: Pinger::default(),
             reserving_calls: Semaphore::new(MAX_RESERVING_CALLS),

@@ -22,7 +22,7 @@ use torpor_proto::service_class::ServiceClass;
 use super::reply_queue::Payload;
 use super::response::MAX_CLAIMED_WINDOW_BYTES;
 use super::{
-    ClientConnection, EncodedMessages, ReplyQueue, encode_message, encode_prefix,
+    ClientConnection, EncodedMessages, ReplyQueue, ResponseAccount, encode_message, encode_prefix,
     take_request_stream,
 };
 use crate::access::Caller;
@@ -70,25 +70,21 @@ impl Direct for DirectService {
         let client = ClientConnection::from_extensions(request.extensions());
         let caller = Caller::from_extensions(request.extensions());
         let service_class = read_service_class(request.metadata().as_ref()).map_err(to_status)?;
-        let event_loop = client
-            .find_event_loop()
-            .filter(|_| !request.metadata().contains_key(direct::FEED_HEADER))
-            .cloned();
+        let (event_loop, memory) = match request.metadata().contains_key(direct::FEED_HEADER) {
+            true => (None, client.feed_frame_memory.clone()),
+            false => (client.find_event_loop().cloned(), client.memory.clone()),
+        };
         let messages = ExchangeStream {
             process: self.process.clone(),
             meter: event_loop.clone().map(|it| MeteredStream::new(it, service_class.priority)),
             service_class,
-            replies: Arc::new(ReplyQueue::new(
-                caller,
-                client.id,
-                client.memory.clone(),
-                event_loop,
-            )),
+            replies: Arc::new(ReplyQueue::new(caller, client.id, memory.clone(), event_loop)),
             requests: take_request_stream(&mut request),
             unsent_segments: VecDeque::new(),
         };
         let mut extensions = Extensions::new();
         extensions.insert(EncodedMessages::new(messages));
+        extensions.insert(ResponseAccount(memory));
         Ok(Response::from_parts(headers, stream::empty(), extensions))
     }
 

@@ -77,7 +77,7 @@ async fn read_chunk(
 }
 
 async fn wait_for_memory(client: &ClientConnection, bytes: usize) -> Result<MemoryCharge, Error> {
-    let charge = client.limits.feed_request_memory.open_account().create_charge(0);
+    let charge = client.limits.memory.feed_requests.open_account().create_charge(0);
     let deadline = Instant::now() + MEMORY_TIMEOUT;
     while let Err(error) = charge.try_add_bytes(bytes) {
         if Instant::now() > deadline {

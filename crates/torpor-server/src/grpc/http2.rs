@@ -192,6 +192,7 @@ async fn wait_for_stall(client: &ClientConnection) {
     let accounts = [
         &client.memory,
         &client.acknowledgement_memory,
+        &client.feed_frame_memory,
         &client.batch_memory,
         &client.batch_input_memory,
         &client.direct_memory,

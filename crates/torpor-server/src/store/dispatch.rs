@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use tokio::sync::Semaphore;
+use torpor_flow::MemoryAccount;
 use torpor_gateway::Gateway;
 use torpor_node::{
     AppendPosition, Destination, RequestDestination, WorkerBacklogs, route_message, route_request,
@@ -29,8 +29,6 @@ use crate::node::{Core, ReceivedMessage, ReceivedRequest};
 use crate::outbox::{Outbox, ReplyTarget};
 use crate::shutdown::StopMode;
 
-/// Bounds the size of the feed polls, and separately of the other requests, in the gateway.
-const MAX_GATEWAY_BYTES: usize = 256 << 20;
 /// The size that each request counts as at least, which bounds their number.
 const MIN_GATEWAY_REQUEST_BYTES: usize = 8 << 10;
 /// Coordinating a larger transaction would hold up an event loop.
@@ -46,9 +44,9 @@ thread_local! {
 pub struct StoreCore {
     store: Arc<Store>,
     gateway: Gateway<StoreHost>,
-    request_bytes: Arc<Semaphore>,
+    request_memory: Arc<MemoryAccount>,
     /// Separate, so that overload does not stall resolved timestamps.
-    poll_bytes: Arc<Semaphore>,
+    poll_memory: Arc<MemoryAccount>,
 }
 
 /// One worker's share of a received batch.
@@ -119,8 +117,10 @@ impl Store {
 
 impl StoreCore {
     pub fn new(store: Arc<Store>, gateway: Gateway<StoreHost>) -> Self {
-        let create_budget = || Arc::new(Semaphore::new(MAX_GATEWAY_BYTES));
-        Self { store, gateway, request_bytes: create_budget(), poll_bytes: create_budget() }
+        let memory = &store.process.memory;
+        let (request_memory, poll_memory) =
+            (memory.gateway.open_account(), memory.feed_polls.open_account());
+        Self { store, gateway, request_memory, poll_memory }
     }
 
     fn dispatch_request(&self, dispatch: &mut Dispatch<'_>, received: ReceivedRequest) {
@@ -150,24 +150,25 @@ impl StoreCore {
             }
             RequestDestination::Gateway(request) => request,
         };
-        let counted_bytes =
-            encoded_bytes.clamp(MIN_GATEWAY_REQUEST_BYTES, MAX_GATEWAY_BYTES) as u32;
+        let counted_bytes = encoded_bytes.max(MIN_GATEWAY_REQUEST_BYTES);
         let inner_request = match &request {
             Request::Forward { request, .. } => request,
             request => request,
         };
-        let (budget, runtime) = match inner_request {
-            Request::PollFeed(_) => (&self.poll_bytes, self.store.feed_runtime.clone()),
+        let (memory, runtime) = match inner_request {
+            Request::PollFeed(_) => (&self.poll_memory, self.store.feed_runtime.clone()),
             Request::Coordinate(_) | Request::GetTimestamp
                 if encoded_bytes <= MAX_INLINE_REQUEST_BYTES =>
             {
-                (&self.request_bytes, self.store.choose_gateway_runtime())
+                (&self.request_memory, self.store.choose_gateway_runtime())
             }
-            _ => (&self.request_bytes, self.store.client_runtime.clone()),
+            _ => (&self.request_memory, self.store.client_runtime.clone()),
         };
-        let Ok(permit) = budget.clone().try_acquire_many_owned(counted_bytes) else {
+        // All callers share the account, so it may take all that is free.
+        if counted_bytes > memory.count_free_bytes() {
             return dispatch.refuse_request(target);
-        };
+        }
+        let charge = memory.create_charge(counted_bytes);
         let (gateway, mut outbox) = (self.gateway.clone(), self.store.node.create_outbox());
         runtime.spawn(async move {
             let reply = match is_from_client {
@@ -176,7 +177,7 @@ impl StoreCore {
             };
             outbox.add_reply(target, reply);
             outbox.send_output();
-            drop(permit);
+            drop(charge);
         });
     }
 }
@@ -283,6 +284,7 @@ impl Core for StoreCore {
         gauges.extend(engine_gauges.map(|(name, help, value)| Gauge(name, help, value as f64)));
         gauges.extend(crate::event_loop::collect_gauges(&self.store.process.event_loops));
         gauges.extend(self.store.process.credit.collect_gauges());
+        gauges.extend(self.store.process.memory.collect_gauges());
         gauges
     }
 

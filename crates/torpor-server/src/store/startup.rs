@@ -7,7 +7,6 @@ use std::thread;
 use anyhow::{Context, Result, bail, ensure};
 use torpor_engine::Engine;
 use torpor_files::Volume;
-use torpor_flow::MemoryBudget;
 use torpor_gateway::Gateway;
 use torpor_proto::placement::{
     NodeRole, PlacementRequest, PlacementResponse, UNREPORTED_REGION_CAUSE,
@@ -163,7 +162,7 @@ async fn start_store(
         feed_runtime: process.feed_runtime.clone(),
         task_pools: TaskPools::new(workers.len())?,
         queue_limits: torpor_node::QueueLimits::new(options.get_queue_bytes()),
-        local_reply_memory: MemoryBudget::new(options.node.get_client_bytes()).open_account(),
+        local_reply_memory: process.memory.gateway.open_account(),
         disk_use: Default::default(),
         slow_requests: SlowRequestLog::new(options.slow_request_threshold),
         backup_service: create_backup_service(StoreEndpoint {

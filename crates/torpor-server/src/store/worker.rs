@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use torpor_flow::{WaitTotal, WorkerWaits};
+use torpor_flow::{MemoryCharge, WaitTotal, WorkerWaits};
 use torpor_node::{AppendPosition, FlushPolicy, QueueItem, QueueKind, QueueLimits};
 use torpor_proto::feed::FeedPoll;
 use torpor_proto::message::{Lane, NodeMessage, RegionMessage};
@@ -173,6 +173,8 @@ pub struct WorkerDriver {
     log_append_time: MonotonicTime,
     /// Of the requests of the current batch.
     inbox_waits: WaitTotal,
+    /// Of the inbox, and of this worker's share of the log's queue.
+    queue_charge: MemoryCharge,
 }
 
 impl BatchHandler for WorkerDriver {
@@ -181,6 +183,7 @@ impl BatchHandler for WorkerDriver {
         let (handle, log_bytes) =
             (&store.workers[self.index], store.node.log_commands.count_bytes());
         let remainder = handle.inbox.take_batch(&store.queue_limits, log_bytes, &mut self.items);
+        self.queue_charge.follow_size(remainder.bytes + log_bytes / store.workers.len());
         let (now, item_count) = (clock::get_time(), self.items.len());
         if item_count == 0 && self.poll_timeout().is_none_or(|timeout| now < timeout) {
             return BatchResult::default();
@@ -217,6 +220,7 @@ impl WorkerDriver {
         Self {
             latencies: store.node.metrics.latencies.create_batch(),
             traffic_sampler: TrafficSampler::new(rand::random()),
+            queue_charge: store.process.memory.queues.open_account().create_charge(0),
             store,
             index,
             worker,

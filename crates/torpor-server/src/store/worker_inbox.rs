@@ -20,6 +20,7 @@ pub struct WorkerInbox {
 /// What a batch has left in the queues.
 pub struct Remainder {
     pub has_items: bool,
+    pub bytes: usize,
     /// The value of [`torpor_store::WorkerInput::SetBacklog`].
     pub has_backlog: bool,
 }
@@ -66,6 +67,7 @@ impl WorkerInbox {
         queues.take_batch(limits, batch);
         Remainder {
             has_items: !queues.is_empty(),
+            bytes: queues.get_backlogs().iter().map(|backlog| backlog.bytes).sum(),
             has_backlog: queues.has_backlog(now, limits, log_bytes),
         }
     }

@@ -103,7 +103,7 @@ pub fn serve_watch<N: Network>(
 ) -> Extensions {
     let (client, limits) = (&operations.client, &operations.client.limits);
     let snapshot_memory = client.watch_snapshot_memory.open_stream_account();
-    let change_memory = ChangeMemory::new(&limits.feed_event_memory, &limits.watch_change_reserve);
+    let change_memory = ChangeMemory::new(&limits.memory.feed_events, &limits.memory.watch_changes);
     let ((notice_sender, notices), (sender, receiver)) =
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let call = WatchCall {

@@ -4,12 +4,16 @@
 //! the limit, and N greedy ones leave 1/(N+1) of it to the others. A check and its charge are not
 //! atomic: each thread can exceed the limit by one charge.
 
+mod budget;
+
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use torpor_proto::Error;
 use torpor_proto::read::ReadResponse;
+
+pub use self::budget::MemoryBudget;
 
 /// Every connection may hold this much, so small calls pass whatever the others hold.
 const GUARANTEED_BYTES: usize = 128 << 10;
@@ -22,14 +26,6 @@ pub fn measure_response(response: &ReadResponse) -> Option<usize> {
     let row_sizes =
         response.rows.iter().map(|row| size_of_val(row) + row.key.len() + row.value.len());
     Some(row_sizes.sum()).filter(|bytes| *bytes > MAX_SMALL_RESPONSE_BYTES)
-}
-
-/// The limit of one node.
-pub struct MemoryBudget {
-    limit_bytes: usize,
-    used_bytes: AtomicUsize,
-    /// Counts the refusals that only the holdings of other accounts have caused.
-    starvation_count: AtomicUsize,
 }
 
 /// The share of one connection.
@@ -57,20 +53,6 @@ pub struct SharedCharge {
     budget_charge: Arc<MemoryCharge>,
 }
 
-impl MemoryBudget {
-    pub fn new(limit_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { limit_bytes, used_bytes: 0.into(), starvation_count: 0.into() })
-    }
-
-    pub fn get_limit_bytes(&self) -> usize {
-        self.limit_bytes
-    }
-
-    pub fn open_account(self: &Arc<Self>) -> Arc<MemoryAccount> {
-        MemoryAccount::new(self.clone(), None, false)
-    }
-}
-
 impl MemoryAccount {
     fn new(
         budget: Arc<MemoryBudget>,
@@ -93,7 +75,7 @@ impl MemoryAccount {
     }
 
     pub fn count_free_bytes(&self) -> usize {
-        self.budget.limit_bytes.saturating_sub(self.budget.used_bytes.load(Relaxed))
+        self.budget.count_free_bytes()
     }
 
     /// Charges `bytes` that already exist, also above the limit.
@@ -141,20 +123,20 @@ impl MemoryAccount {
 
     /// A call's own `held_bytes` count only once, so the calls that are nearest to their end survive.
     fn check_growth(&self, held_bytes: usize, bytes: usize) -> Result<(), Error> {
-        let (own_bytes, limit_bytes) = (self.used_bytes.load(Relaxed), self.budget.limit_bytes);
-        let total_bytes = self.budget.used_bytes.load(Relaxed);
+        let own_bytes = self.used_bytes.load(Relaxed);
         let connection_bytes =
             self.parent.as_ref().map_or(own_bytes, |it| it.used_bytes.load(Relaxed));
         let weighted_bytes = own_bytes.midpoint(connection_bytes);
         let own_bytes = if self.is_independent { own_bytes } else { weighted_bytes };
-        if weighted_bytes + bytes <= GUARANTEED_BYTES
-            || own_bytes.saturating_sub(held_bytes) + total_bytes + bytes <= limit_bytes
-        {
+        let needed_bytes = own_bytes.saturating_sub(held_bytes) + bytes;
+        if weighted_bytes + bytes <= GUARANTEED_BYTES || needed_bytes <= self.count_free_bytes() {
             return Ok(());
         }
         if own_bytes.saturating_sub(held_bytes) <= GUARANTEED_BYTES {
-            self.budget.starvation_count.fetch_add(1, Relaxed);
+            self.budget.record_starvation(needed_bytes);
         }
+        let (total_bytes, limit_bytes) =
+            (self.budget.get_used_bytes(), self.budget.compute_available_bytes());
         Err(Error::Overloaded(format!(
             "requests and responses hold {total_bytes} of the store's {limit_bytes} bytes for them, \
              {connection_bytes} on this connection; send fewer at once, or raise --memory"
@@ -165,16 +147,25 @@ impl MemoryAccount {
         self.used_bytes.load(Relaxed) > GUARANTEED_BYTES
     }
 
-    fn is_budget_nearly_full(&self) -> bool {
-        self.count_free_bytes() <= self.budget.limit_bytes / 4
+    /// Returns a predicate that holds if the budget is nearly used up, or if since now it has been too full for
+    /// some connection's only large call. A call in another budget counts if this one holds much of the total.
+    pub fn watch_scarcity(&self) -> impl Fn() -> bool {
+        let (budget, initial_counts) = (&self.budget, self.budget.count_starvations());
+        move || {
+            let (own_count, shared_count) = budget.count_starvations();
+            budget.is_nearly_full()
+                || own_count != initial_counts.0
+                || shared_count != initial_counts.1 && budget.holds_much_of_parent()
+        }
     }
 
-    /// Returns a predicate that holds if the budget is nearly used up, or if it has been too full for
-    /// some connection's only large call since now.
-    pub fn watch_scarcity(&self) -> impl Fn() -> bool {
-        let get_count = || self.budget.starvation_count.load(Relaxed);
-        let initial_count = get_count();
-        move || self.is_budget_nearly_full() || get_count() != initial_count
+    /// Is [`Self::watch_scarcity`] for memory whose release ends no call, so any shortage counts.
+    pub fn watch_pressure(&self) -> impl Fn() -> bool {
+        let (budget, initial_counts) = (&self.budget, self.budget.count_starvations());
+        move || {
+            budget.count_free_bytes() <= budget.compute_available_bytes() / 4
+                || budget.count_starvations() != initial_counts
+        }
     }
 
     /// Records that a part of a charged message has been transferred.
@@ -186,11 +177,19 @@ impl MemoryAccount {
     /// guaranteed share and has neither released nor transferred anything since the previous call.
     pub fn poll_stall(&self) -> bool {
         let is_small = !self.exceeds_guarantee();
-        !self.has_released.swap(is_small, Relaxed) && !is_small && self.is_budget_nearly_full()
+        !self.has_released.swap(is_small, Relaxed) && !is_small && self.budget.is_nearly_full()
     }
 }
 
 impl MemoryCharge {
+    /// Follows a buffer whose size changes all the time, in steps, so that a small one writes no shared counter.
+    pub fn follow_size(&mut self, bytes: usize) {
+        let bytes = bytes / GUARANTEED_BYTES * GUARANTEED_BYTES;
+        if bytes != *self.bytes.get_mut() {
+            *self = self.account.create_charge(bytes);
+        }
+    }
+
     pub fn get_bytes(&self) -> usize {
         self.bytes.load(Relaxed)
     }
@@ -216,9 +215,8 @@ impl MemoryCharge {
 
     /// Charges `bytes` that already exist, also above the limit.
     pub fn add_bytes(&self, bytes: usize) {
-        for counter in [&self.bytes, &self.account.budget.used_bytes] {
-            counter.fetch_add(bytes, Relaxed);
-        }
+        self.bytes.fetch_add(bytes, Relaxed);
+        self.account.budget.add_bytes(bytes);
         self.account.add_held_bytes(bytes);
     }
 }
@@ -226,7 +224,7 @@ impl MemoryCharge {
 impl Drop for MemoryCharge {
     fn drop(&mut self) {
         let bytes = *self.bytes.get_mut();
-        self.account.budget.used_bytes.fetch_sub(bytes, Relaxed);
+        self.account.budget.remove_bytes(bytes);
         self.account.release_held_bytes(bytes);
     }
 }
@@ -254,7 +252,7 @@ mod tests {
         let charges = [(); 3].map(|()| fill_account(&budget.open_account()));
         assert_eq!(charges.each_ref().map(Vec::len), [32, 16, 8]);
         drop(charges);
-        assert_eq!(budget.used_bytes.load(Relaxed), 0);
+        assert_eq!(budget.get_used_bytes(), 0);
     }
 
     #[test]
