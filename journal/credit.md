@@ -37,7 +37,8 @@ within which latency must be normal. Both promises hold if a burst can be told f
   refused 39% of 100,000 Python puts on a busy machine, where starting them took that long.
 - It must now have grown for half the timeout. So a burst that the store can serve within one timeout is never refused. In a lasting
   overload the waits before all tries add up. Their limit was 1 s at first. A contended transaction can then wait 3 s more at the store,
-  which failed 2 of 160 seeds. It is now 200 ms and two queue delays.
+  which failed 2 of 160 seeds. With 200 ms and two queue delays, 1 of 260 failed. So such a request also states only the rest of half
+  its timeout to the store.
 
 `burst_leaves_no_backlog.py` offers 8 s of overload with a timeout of 10 s. By this rule that is mostly a burst, whose backlog is served
 instead of dropped, so it misses its 3 s.

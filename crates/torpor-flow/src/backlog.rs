@@ -110,6 +110,24 @@ impl Backlog {
             State::Empty | State::Waiting { .. } => max_wait,
         }
     }
+
+    /// Returns for how long the store may hold a request that leaves after `wait`. In a lasting overload it
+    /// gets only the rest of half its timeout, or its wait for keys would add to its wait here.
+    pub fn compute_store_timeout(
+        &self,
+        tuning: &CreditTuning,
+        timeout: Duration,
+        wait: Duration,
+        queue_delay: Duration,
+    ) -> Duration {
+        let limit = match self.state {
+            State::Overloaded { .. } => {
+                (timeout / 2).saturating_sub(wait).max(tuning.compute_overload_wait(queue_delay))
+            }
+            State::Empty | State::Waiting { .. } => timeout,
+        };
+        limit.min(timeout.saturating_sub(wait))
+    }
 }
 
 #[cfg(test)]

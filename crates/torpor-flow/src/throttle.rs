@@ -96,6 +96,11 @@ impl<T> Throttle<T> {
         self.waiters.push_back(Waiter { item, cost, arrival_time, timeout });
     }
 
+    /// Returns for how long the store may hold a request that has been granted after `wait`.
+    pub fn compute_store_timeout(&self, timeout: Duration, wait: Duration) -> Duration {
+        self.backlog.compute_store_timeout(&CreditTuning::default(), timeout, wait, Duration::ZERO)
+    }
+
     /// Takes the success of a request that has acquired `cost`. The limit grows only while it binds.
     pub fn record_success(&mut self, cost: Cost) {
         self.refusal_count = 0;

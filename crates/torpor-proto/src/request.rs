@@ -131,12 +131,12 @@ impl Request {
         (timeout_ms < u32::MAX).then(|| Duration::from_millis(timeout_ms.into()))
     }
 
-    /// Tells the receiver how much longer the caller waits. A region's request keeps a lower limit.
+    /// Tells the receiver how much longer the caller waits. A request keeps a lower limit.
     pub fn set_timeout(&mut self, timeout: Duration) {
         let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
         match self {
             Self::Region(request) => request.timeout_ms = timeout_ms.min(request.timeout_ms),
-            Self::Coordinate(request) => request.timeout_ms = timeout_ms,
+            Self::Coordinate(request) => request.timeout_ms = timeout_ms.min(request.timeout_ms),
             Self::Forward { request, .. } => request.set_timeout(timeout),
             _ => {}
         }

@@ -261,6 +261,10 @@ impl<N: Network> RegionCall<'_, N> {
             return self.handle_failure(result, path).await.map(|()| None);
         }
         retry.deadline = router.extend_deadline(retry.deadline);
+        if let Some(timeout) = timeout {
+            let now = network.now();
+            retry.limit_next_try(now + permit.compute_store_timeout(timeout, now - arrival_time));
+        }
         self.permit.take_if(|_| health.get_breaker(path).is_suspected());
         self.permit.as_ref().map(|_| router.check_deadline(retry)).transpose()
     }

@@ -82,6 +82,8 @@ struct RetryState {
     has_overload: bool,
     /// When the operation first met a throttle.
     throttle_time: Option<MonotonicTime>,
+    /// The store may hold the next try only until then.
+    store_deadline: Option<MonotonicTime>,
     /// When a store first answered that the route is stale.
     stale_route_time: Option<MonotonicTime>,
     /// The first node at which a try timed out during a slow transfer.
@@ -174,6 +176,15 @@ impl Retry {
     /// Returns the time of the first call, so that the waits before all tries add up.
     pub(super) fn record_throttle(&mut self, now: MonotonicTime) -> MonotonicTime {
         *self.state.throttle_time.get_or_insert(now)
+    }
+
+    pub(super) fn limit_next_try(&mut self, store_deadline: MonotonicTime) {
+        self.state.store_deadline = Some(store_deadline);
+    }
+
+    /// Returns the timeout that the next try states to its store.
+    pub(super) fn take_store_timeout(&mut self, now: MonotonicTime) -> Duration {
+        self.state.store_deadline.take().unwrap_or(self.deadline) - now
     }
 
     pub(super) fn has_overload(&self) -> bool {

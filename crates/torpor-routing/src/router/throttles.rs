@@ -90,6 +90,11 @@ impl<N: Network> ThrottlePermit<'_, N> {
         }
     }
 
+    /// See [`Throttle::compute_store_timeout`].
+    pub fn compute_store_timeout(&self, timeout: Duration, wait: Duration) -> Duration {
+        self.update_throttle(|throttle| throttle.compute_store_timeout(timeout, wait))
+    }
+
     pub fn record_success(&self) {
         self.update_throttle(|throttle| throttle.record_success(self.cost));
     }

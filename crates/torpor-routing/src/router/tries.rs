@@ -140,7 +140,7 @@ impl<N: Network> Router<N> {
         if let Request::Region(request) = &mut request {
             request.required_grant = self.caller.required_grant;
         }
-        request.set_timeout(retry.deadline - send_time);
+        request.set_timeout(retry.take_store_timeout(send_time));
         let is_watched = is_watched_request(&request);
         let loss_timeout = is_watched.then(|| {
             let cost = CreditCharge::from_request(&request).map_or(0, |charge| charge.cost.0);

@@ -241,12 +241,15 @@ impl<T> CallQueue<T> {
         if now - waiting.arrival_time > max_wait {
             return Release::Refuse(self.remove_call(id).expect("the call exists"));
         }
+        let (wait, queue_delay) = (now - waiting.arrival_time, self.credit.get_queue_delay());
+        let store_timeout =
+            class.backlog.compute_store_timeout(&self.tuning, timeout, wait, queue_delay);
         class.add_charge(charge.cost);
         class.backlog.remove_request(charge.cost, true);
         let state =
             mem::replace(&mut call.state, CallState::Sent { time: now, charge: Some(charge) });
         let CallState::Waiting(mut waiting) = state else { unreachable!("it was just matched") };
-        waiting.request.set_timeout(call.deadline - now);
+        waiting.request.set_timeout(store_timeout);
         call.deadline = call.deadline.min(now + waiting.reply_timeout);
         self.remove_waiting_get(id, &waiting.request);
         self.credit.record_message(now);
