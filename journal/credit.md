@@ -19,7 +19,7 @@ were dropped. [The rules](internals/flow-control.md#credit) are its successor.
 
 | Problem | Change | Effect |
 | --- | --- | --- |
-| The p99 rose below capacity | Messages are paced from 10 ms of standing socket delay, not from 2 ms of any | See the last section |
+| The p99 rose below capacity | Messages are paced from 10 ms of standing socket delay, not from 2 ms of any | See the results |
 | A failover at a busy store was slower | Timeouts grow only with the delay above 40 ms, and a long silence ends the ban on proxies | Unchanged timers below that |
 | A path that became longer looked like a queue for minutes | A delay cannot exceed the time since the event loop last had no input | Unit test only |
 | Gateways, coordinators, bulk work and old stores had no credit | A router infers one from refusals | It replaces `Shedder`, `RecentRefusals`, displacement and the limit of 900 ms |
@@ -38,7 +38,7 @@ within which latency must be normal. Both promises hold if a burst can be told f
 - It must now have grown for half the timeout. So a burst that the store can serve within one timeout is never refused. In a lasting
   overload the waits before all tries add up. Their limit was 1 s at first. A contended transaction can then wait 3 s more at the store,
   which failed 2 of 160 seeds. With 200 ms and two queue delays, 1 of 260 failed. So such a request also states only the rest of half
-  its timeout to the store.
+  its timeout to the store, which fixed that seed.
 
 `burst_leaves_no_backlog.py` offers 8 s of overload with a timeout of 10 s. By this rule that is mostly a burst, whose backlog is served
 instead of dropped, so it misses its 3 s.
@@ -77,3 +77,32 @@ windows, and its own controller. The group has no effect yet. Gets with either t
 
 `Batch` states a cumulative limit on operations, as QUIC does for streams. A limit on the unanswered ones would let 512 waiting
 reservations keep out the commit for which they wait. The store raises it for operations that wait for keys, so clients need no such rule.
+
+## Results
+
+Thousands served a second, by the scripts in `tests/processes/stress`. The build also has this release's cheaper gets and writes. The
+figures of 0.4.0 are from the prototype's review, on a quiet machine, so neither column shows credit alone.
+
+| Load | Offered | 0.4.0 | Now | Worst lag, s |
+| --- | --- | --- | --- | --- |
+| Remora mix | 8, 16, 32, 80 | 8, 15.5, 14.7, 3.0 | 8, 15.7, 30.8, 42.7 | 0.6 |
+| Hot key | 12, 24, 48, 120 | 12, 24, 31.1, 14.5 | 12, 24, 48, 120 | 0.3 |
+| Hot range | 3, 6, 12, 30 | 3, 6, 6.6, 3.9 | 3, 5.8, 10.7, 12.5 | 0.5 |
+| One slow store | 6, 12, 24, 60 | 6, 11.4, 9.7, 1.2 | 6, 12, 22.7, 36.2 | 0.6 |
+| 2,000 clients | 6, 12, 24, 60 | 6, 2.8, aborted | 6, 13.4, 19.8, 50.2 | 0.4 |
+| 4 clients | 50, 100, 300 | 50, 80, 88 | 50, 82, 115 | 0.6 |
+
+Below capacity, in three alternating runs at 8,000 a second, 0.4.0 had a read p99 of 24, 27 and 23 ms and this build 19, 19 and 25.
+Transactions had 53, 67 and 52 against 43, 46 and 57. No request failed. Beside an import, which now has low priority, the gets' p99 was
+53 ms. The import took 18 s. 100,000 concurrent Python puts took 4.5 s without an error, in one run.
+
+## Open
+
+- **`burst_leaves_no_backlog.py` recovers in 11 s.** In one of three runs its light client also had two errors.
+- **2 of 300 simulator seeds miss the 3 s of recovery** (69 and 124 at the time). In both, one queue was never found to be in a lasting
+  overload. Each queue judges by itself, and starts again when it is briefly empty. One judgment for each client and store is untried.
+- **`hot_region_collapses_without_zone.py` passes one run in four**, with 1,100 to 3,100 transactions a second. The failing run that was
+  read had thousands of refusals a second, so a worker target of 100 ms may help. One run with it and three other changes served 3,700.
+- After short pauses, 172 of 342,000 operations failed, presumably at contended keys.
+- `AdaptiveTimeout` and `WindowScale` remain. Their removal was not tested.
+- The delay of plain gRPC streams in the sockets is not measured, so only Rust clients make low priority yield credit.
