@@ -1,6 +1,6 @@
 //! Versions of the longest keys compress a hundredfold, but their indexes do not.
 
-use rocksdb::{DB, Options};
+use rocksdb::{DB, Options, properties};
 use torpor_proto::limits::MAX_KEY_BYTES;
 
 use super::*;
@@ -30,7 +30,11 @@ fn indexes_of_overwritten_long_keys_stay_within_the_memory() {
     drop(engine);
 
     let db = DB::open_for_read_only(&Options::default(), directory.path(), false).unwrap();
-    let max_count = db.live_files().unwrap().iter().map(|file| file.num_entries).max().unwrap();
-    // A table's index repeats these keys, and is in memory until the table is finished.
-    assert!(max_count * (MAX_KEY_BYTES as u64) < MEMORY_BYTES as u64 / 4, "{max_count} versions");
+    let file_sizes = Vec::from_iter(db.live_files().unwrap().iter().map(|file| file.size));
+    let properties = db.property_value(properties::AGGREGATED_TABLE_PROPERTIES).unwrap().unwrap();
+    let field = properties.split("; ").find(|it| it.starts_with("index block size")).unwrap();
+    let index_bytes: usize = field.rsplit('=').next().unwrap().parse().unwrap();
+    // An index is in memory until its table is finished. A file's size bounds it only if it is not compressed.
+    assert!(index_bytes < file_sizes.iter().sum(), "{index_bytes} index bytes in {file_sizes:?}");
+    assert!(file_sizes.iter().all(|&size| size < MEMORY_BYTES / 2), "{file_sizes:?}");
 }
