@@ -30,12 +30,22 @@ in tmpfs. Byte counts repeat within a few percent there, and times within about 
 | Boundaries of fixed length, the buffer's filter, no hopeless cache searches, the memtable's memory for rows | 2.2 | 0.1 | 3.0 | 2.0 | 2.6 | 8.6 | 18.4 | 1,385 |
 | Overwrites in place, 8 files in level 0, a level ratio of 5, a base level of 1 GiB | 2.8 | 0.1 | 3.0 | 2.3 | 3.2 | 5.7 | 17.1 | 908 |
 
-`--example bulk_paths`, one run each, in µs of CPU time with the background work:
+On an otherwise idle machine of 32 cores with a disk, at 150,000 transactions a second for 35 s, in three alternating runs:
+
+| Build | Write | Retry lookup | Hot gets, validation | Cold gets | Scans | Flush, compaction | Total | Table bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0, medians | 2.6 | 0.3 | 3.6 | 4.6 | 4.1 | 11.4 | 29.3, 25.7, 27.3 | 1,653, 1,504, 1,553 |
+| Now, medians | 1.8 | 0.2 | 2.5 | 2.2 | 3.1 | 7.7 | **21.6, 17.4, 17.4** | 1,246, 1,285, 1,234 |
+
+The scaled model ran beside the first of the new build's runs. `--example bulk_paths` ran beside each. These are its medians,
+in µs of CPU time with the background work:
 
 | Build | Imported row | Value of 256 KiB | Scan of 10: buffered; flushed | Row of a long scan | Replayed change |
 | --- | --- | --- | --- | --- | --- |
-| 0.4.0 | 2.7 | 681 | 16.9; 17.0 | 0.70; 0.59 | 7.1; 5.3 |
-| Now | 1.5 | 382 | 13.2; 14.9 | 0.16; 0.38 | 4.2; 4.4 |
+| 0.4.0 | 2.6 | 479 | 13.1; 14.7 | 0.52; 0.47 | 3.5; 3.3 |
+| Now | 1.4 | 321 | 11.4; 14.5 | 0.19; 0.44 | 2.8; **4.0** |
+
+**A replay of flushed changes is a fifth slower,** probably because each page reads its blocks again instead of caching them.
 
 - **The write buffer.** A batch is encoded into one allocation. Each version and retry record appends 32 bytes to a leaf of at
   most 512 entries, which only a scan or the flush sorts. A lookup compares hashes. A reader copies one leaf's references, so no
@@ -91,7 +101,7 @@ Hours 24 to 36 of the 400 GB store, which has about 430 GB before compression:
 | With a ratio of 4 and 1.6 GB; with fixed level sizes and 2 GB | 6.2; 6.2 | 12; 15 |
 | **1 GiB, and no written range is compacted below a sixth of garbage** | **4.7** | **33** |
 
-The last row rises to 5.5 after 60 hours and to 6.3 after 72, and is 6.0 after 84. The model never deletes events, so
+On the idle machine, with the final options, the last row was 4.75 and 33. It rises to 5.5 after 60 hours and to 6.3 after 72, and is 6.0 after 84. The model never deletes events, so
 the overwritten statuses lie between ever more of them.
 
 ### The log
@@ -118,7 +128,7 @@ scan. A replay read versions in time order, and now reads a page's versions in k
 ## What limits it now
 
 - **RocksDB's seeks.** A cold get takes 20 µs and a scan 80, mostly in dependent cache misses of each run's index and filter.
-  Gets and scans together cost 8.5 µs per operation. Reused iterators and a cache of scans' flushed rows each gained 0.3 in the
+  Gets and scans together cost 8 µs per operation. Reused iterators and a cache of scans' flushed rows each gained 0.3 in the
   prototype, and were not built.
 - **Rewrites against runs.** By the costs above, every row of the peak's table comes to at least 9 µs. The prototype's 9 in
   total were measured over 30 s, with a fifth of the data. Only a cheaper table reader would allow more runs.

@@ -1,6 +1,6 @@
 # Overwrites of the longest keys take a store above its memory
 
-**Fixed in 0.5.0.** Releases 0.3.0 and 0.4.0 have it.
+**Mostly fixed in 0.5.0.** Releases 0.3.0 and 0.4.0 have it.
 
 **Found by** a model's independent test of the feeds' memory.
 
@@ -58,6 +58,13 @@ No index is pinned any more, a pack is at least four times as long as its key, a
 nothing. The memory rose by a quarter of the replaced versions' size, because each garbage sample keeps its key. A sample now
 stands for at least 128 times the length of its key.
 
-The price is disk space for such keys: about 10 KB for each version of 4,096 zero bytes, until it is collected.
+**A third.** That run still reached 285 MiB. Each version had a block of its own and took 10 KB of the disk, so the store had
+424 files, and RocksDB keeps several copies of each file's first and last key. A block now has 9 KiB, more than the longest
+escaped key. The run then ended with 46 files, and with 223, 238 and 180 MiB.
+
+## Open
+
+That peak was still rising, from 177 MiB after 4,000 transactions. The likely cause is a compaction within level 0: its input
+has distinct rows and short index keys, and its output has neighboring versions and whole keys. No longer run was made.
 
 **Tests.** `indexes_of_overwritten_long_keys_stay_within_the_memory`, and `tests/processes/limits/long_keys_exceed_store_memory.py`.
