@@ -58,6 +58,9 @@ of the busiest node of its role. It found three causes that no script had shown:
 | The tries of waiting writes, without a placement leader | 3.3 to 3.9 times a store's messages |
 | Appends to a member with a hung disk | 5.3 times the leader's bytes |
 
+Of the profile's first 60 seeds, 22 fail without these rules, with up to 8.7 times the messages and 46 campaigns of the members. **One still fails:** in seed 1845, a member
+is cut from another and from five stores, and the third has 3.2 times the messages.
+
 Catching up is exempt: snapshots, the bytes of appends and frames after the repair, and the share of a second in which a backlog of writes is served.
 The simulator has no dials, so `DialSchedule` has its own tests. The profile has six or nine stores. With three, a zone's loss gives a member 3.1 times its messages, since
 the load is scaled down by 64 and the interval of certifications is not.
@@ -67,6 +70,7 @@ the load is scaled down by 64 and the interval of certifications is not.
 - An interval of 15 ms between a member's certifications made 100 sequential commits during a zone's loss take 14.8 ms each instead of 12.2 ms. At 9 ms, the
   member's messages rose by up to 3.8 times. It is now 15 ms after a burst of eight, and 24 ms instead of 10 ms with 16 witnesses. So such commits are a few milliseconds slower.
 - A longer backoff for all waiting writes removed their refusals, but delayed the commits after an election of 1 s. Hence the first success wakes the others.
+- With the backoff of pre-votes, a member that ignored a returning rival repeated its own only 3 s later (seed 563). That pre-vote now ends the backoff too.
 - The new schedule made `campaigns_that_saturate_the_workers_elect_every_region` fail, at one of six seeds. A round of 1.2 s had three effects in turn: the store
   reported a lack of timestamps that it had not requested, a listed vote outlasted its timer, and the store declared itself stalled. Each now has its own rule, and
   the script passed only with all three. They were not tried alone, apart from the first.

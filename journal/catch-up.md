@@ -217,3 +217,4 @@ Seeds 0 to 399 violated no safety property. One failed the recovery check during
 
 Each listed election restarted a delay of 500 ms for all of the winner's lagging regions at both neighbors, and a return wins some in every
 round. So a restarted store installed no snapshot for 27 s. The delay now belongs to the elected region alone.
+In `leader_return_starves_catch_up`, the store is current after 1.9 s instead of 18 s. That is one run on a shared machine.
