@@ -20,7 +20,7 @@ const EXCLUDED_CALLERS: [&str; 8] = [
     "RecordingEngine",
     "LinkBatches",
     "RecordBuilder",
-    "Output>::flush",
+    "Output::flush",
     "run_round_slice",
     "start_round",
     "checkpoint",
@@ -70,7 +70,9 @@ fn write_to_each_region(cluster: &mut Cluster) {
 /// Returns the innermost function of Torpor, if a worker has made the allocation for a write.
 fn find_caller(backtrace: &Backtrace) -> Option<String> {
     let text = backtrace.to_string();
-    let is_excluded = EXCLUDED_CALLERS.iter().any(|caller| text.contains(caller));
+    // The two symbol manglings differ in the brackets around a type.
+    let plain_text = text.replace('>', "");
+    let is_excluded = EXCLUDED_CALLERS.iter().any(|caller| plain_text.contains(caller));
     let line = text.lines().find(|line| line.contains("torpor_") && !line.contains("alloc::"))?;
     (text.contains("torpor_store::worker::") && !is_excluded)
         .then(|| line.split_once(": ").map_or(line, |(_, function)| function).into())
