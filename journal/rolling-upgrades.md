@@ -108,4 +108,4 @@ The first change fixed a wrong answer. After two restores, a Kafka sink ended it
 another feed it missed the topic's progress, and continued a topic with a lost change. A restored feed now also has its creation in the first cluster. The first two
 attempts at a test passed without the fix, since the search reads the last 256 records whatever their age.
 
-From the real 0.4.0, `make release-upgrade-test` passed at 380f0593 with no error, no violation and a worst lag of 403 ms, on two cores of a busy machine.
+From the real 0.4.0, `make release-upgrade-test` passed at 380f0593 and aa67c803 with no error and no violation. The worst lags were 403 and 569 ms, on two cores of a busy machine.

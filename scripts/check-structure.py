@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-LIMITS = {"Replica": 276, "Router": 173, "Worker": 144, "durations": 610}
+LIMITS = {"Replica": 276, "Router": 170, "Worker": 144, "durations": 596}
 TYPE_CRATES = {"Replica": "torpor-store", "Router": "torpor-routing", "Worker": "torpor-store"}
 TOOL_CRATES = {f"torpor-{it}" for it in ("bench", "faults", "fuzz", "model", "mutation", "sim")}
 CRATE_DIRECTORY = Path(__file__).resolve().parents[1] / "crates"
