@@ -103,6 +103,8 @@ Transactions had 53, 67 and 52 against 43, 46 and 57. No request failed. Beside 
   overload. Each queue judges by itself, and starts again when it is briefly empty. One judgment for each client and store is untried.
 - **`hot_region_collapses_without_zone.py` passes one run in four**, with 1,100 to 3,100 transactions a second. The failing run that was
   read had thousands of refusals a second, so a worker target of 100 ms may help. One run with it and three other changes served 3,700.
+- **Reads that every replica refuses make 45 calls each in 10 s.** The deleted shedding rule held them under two once the region had reported an
+  overload, and its test was deleted with it. The test is back as an expected failure. One probe for each stalled region, for which the other reads wait, is untried.
 - After short pauses, 172 of 342,000 operations failed, presumably at contended keys.
 - `AdaptiveTimeout` and `WindowScale` remain. Their removal was not tested.
 - The delay of plain gRPC streams in the sockets is not measured, so only Rust clients make low priority yield credit.

@@ -312,3 +312,25 @@ fn commits_with_an_unknown_outcome_are_repeated_rarely() {
         router.commit(make_commit(&[0], "new"), TIMEOUT).await.unwrap();
     });
 }
+
+/// An open bug: each read repeats its own passes until its deadline, which makes 44,582 calls.
+#[test]
+#[should_panic(expected = "calls for 1,000 reads")]
+fn reads_that_time_out_in_an_overloaded_region_are_repeated_rarely() {
+    run_test(0, 1, async |cluster| {
+        let router = cluster.create_router("a");
+        let get_after = async |delay| {
+            cluster.sleep(delay).await;
+            router.get(make_key(0), ReadOptions::default(), TIMEOUT).await
+        };
+        cluster.lock().model.overloaded_store = Some(NodeId(1));
+        let result = router.commit(make_commit(&[0], "v"), TIMEOUT).await;
+        assert!(matches!(result, Err(Error::Overloaded(_))), "{result:?}");
+        cluster.lock().faults.catching_up.extend([1, 2, 3].map(NodeId));
+        cluster.take_call_count(|_, _| true);
+        let results = join_all((0..1000).map(|index| get_after(SECOND / 1000 * index))).await;
+        assert!(results.iter().all(Result::is_err));
+        let call_count = cluster.take_call_count(|_, _| true);
+        assert!(call_count < 2000, "{call_count} calls for 1,000 reads");
+    });
+}
