@@ -280,13 +280,13 @@ mod tests {
         let accept = |client_versions| {
             let mut headers = MetadataMap::new();
             Handshake::default().write_with_versions(&mut headers, client_versions);
-            let response = accept_handshake(&headers, ClusterId(5), NodeId(2), create_range(5, 6))?;
+            let response = accept_handshake(&headers, ClusterId(5), NodeId(2), create_range(6, 7))?;
             negotiate_version(&response, client_versions)
         };
-        assert_eq!(accept(create_range(4, 5)).unwrap(), Version(5));
-        assert_eq!(accept(create_range(5, 7)).unwrap(), Version(6));
-        let status = accept(create_range(4, 4)).unwrap_err();
-        assert!(status.message().ends_with("use a release with versions 5 to 6"), "{status}");
+        assert_eq!(accept(create_range(5, 6)).unwrap(), Version(6));
+        assert_eq!(accept(create_range(6, 8)).unwrap(), Version(7));
+        let status = accept(create_range(5, 5)).unwrap_err();
+        assert!(status.message().ends_with("use a release with versions 6 to 7"), "{status}");
     }
 
     #[test]
