@@ -61,9 +61,13 @@ fn raise_point(engine: &RocksEngine, second: u64) {
 }
 
 fn count_table_bytes(directory: &Path) -> u64 {
+    list_table_sizes(directory).sum()
+}
+
+fn list_table_sizes(directory: &Path) -> impl Iterator<Item = u64> {
     let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
     let tables = entries.filter(|entry| entry.path().extension().is_some_and(|it| it == "sst"));
-    tables.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len()).sum()
+    tables.filter_map(|entry| entry.metadata().ok()).map(|metadata| metadata.len())
 }
 
 /// Keeps raising the point, as a store does, until the table files have at most `max_bytes`.
@@ -102,13 +106,25 @@ fn idle_engine_drops_overwritten_versions() {
 
 #[test]
 fn range_safe_points_drop_the_history_of_other_keys_and_survive_a_restart() {
+    // The history is one file.
+    check_range_safe_points(32 * MEMORY_BYTES, |_| 0);
+}
+
+/// A row that spans two files can keep one old version, which is too small for a sample.
+#[test]
+fn range_safe_points_leave_at_most_one_old_version_for_each_file() {
+    check_range_safe_points(MEMORY_BYTES, |file_count| file_count);
+}
+
+/// `get_max_survivor_count` maps the number of table files to that of the old versions that may remain.
+fn check_range_safe_points(memory_bytes: usize, get_max_survivor_count: fn(usize) -> usize) {
     const HELD_ROW_COUNT: u64 = 10;
     let directory = tempfile::tempdir().unwrap();
-    // The history is one file. A row that spans two can keep one old version, which is too small for a sample.
-    let engine = RocksEngine::open(directory.path(), 32 * MEMORY_BYTES).unwrap();
+    let engine = RocksEngine::open(directory.path(), memory_bytes).unwrap();
     (1..=20).for_each(|second| write_rows(&engine, 0..ROW_COUNT, second, false));
     engine.flush();
     assert!(count_table_bytes(directory.path()) > 20 * ROW_COUNT * VALUE_BYTES);
+    let max_survivor_count = get_max_survivor_count(list_table_sizes(directory.path()).count());
     let held_range = KeyRange::new(format_key(200), format_key(200 + HELD_ROW_COUNT));
     let held_ranges = std::slice::from_ref(&held_range);
     let points = RangeSafePoints::from_ranges(held_ranges, Timestamp::ZERO, to_timestamp(30));
@@ -126,10 +142,14 @@ fn range_safe_points_drop_the_history_of_other_keys_and_survive_a_restart() {
     let engine = RocksEngine::open(directory.path(), MEMORY_BYTES).unwrap();
     assert_eq!(engine.get_range_safe_points_above(to_timestamp(29)), Some(points));
     assert_eq!(engine.get_range_safe_points_above(to_timestamp(30)), None);
+    let mut survivor_count = 0;
     for key in (0..ROW_COUNT).map(format_key) {
         assert_eq!(engine.get(&key, Timestamp::MAX).unwrap().commit_ts, to_timestamp(20));
-        assert_eq!(engine.get(&key, to_timestamp(1)).is_some(), held_range.contains(&key));
+        let has_first_version = engine.get(&key, to_timestamp(1)).is_some();
+        assert!(has_first_version || !held_range.contains(&key), "{key:?} has lost its history");
+        survivor_count += usize::from(has_first_version && !held_range.contains(&key));
     }
+    assert!(survivor_count <= max_survivor_count, "{survivor_count} old versions remain");
     // A region can have both kinds of keys, and index entries whose versions are gone.
     let (range, end_ts) = (KeyRange::default(), to_timestamp(20));
     let page = engine.read_changes(&range, Shard::ALL, Timestamp::ZERO, end_ts, 1 << 30);
