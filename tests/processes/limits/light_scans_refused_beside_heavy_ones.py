@@ -47,8 +47,10 @@ with Cluster(memory="1GB") as cluster:
     while time.time() < end_time:
         light_codes[run_light_scan()] += 1
         time.sleep(0.05)
+    # A refused scan waits for credit at its gateway, so the heavy client itself need not see an error.
+    refusal_count = cluster.sum_store_counter('torpor_request_failures_total{code="overloaded"}')
     finish(
-        set(light_codes) != {"ok"} or not heavy_codes["RESOURCE_EXHAUSTED"],
-        "refusals only for the heavy client",
-        f"light {dict(light_codes)}, heavy {dict(heavy_codes)}",
+        set(light_codes) != {"ok"} or not refusal_count,
+        "stores that refuse scans, and no error for the light client",
+        f"{refusal_count} refusals, light {dict(light_codes)}, heavy {dict(heavy_codes)}",
     )

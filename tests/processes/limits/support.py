@@ -297,6 +297,9 @@ class Cluster:
         return [read_status_bytes(node["pid"], field) // MIB for node in self.list_nodes("store")]
 
     def count_elections(self):
+        return self.sum_store_counter("torpor_elections_total")
+
+    def sum_store_counter(self, name):
         pages = (
             urllib.request.urlopen(f"http://{node['http_address']}/metrics").read().decode()
             for node in self.list_nodes("store")
@@ -305,7 +308,7 @@ class Cluster:
             int(float(line.split()[-1]))
             for page in pages
             for line in page.splitlines()
-            if line.startswith("torpor_elections_total")
+            if line.startswith(name)
         )
 
     def list_log_lines(self, *patterns):
