@@ -244,7 +244,7 @@ barrier's index is applied, so a stale parent never speaks for the child's keys.
 
 **Merge.** A region absorbs its right neighbor on the same three stores
 ([`admin/merge.rs`](../../crates/torpor-store/src/admin/merge.rs)). The source freezes, and confirms no read
-or timestamp from then on. The target's log commits the merge when all three stores have durably applied
+or timestamp until it appends its unfreeze. The target's log commits the merge when all three stores have durably applied
 the freeze, and rolls it back after 500 ms or an election. Both outcomes end the source's epoch, so no
 late message can act on it.
 

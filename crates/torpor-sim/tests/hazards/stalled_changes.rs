@@ -24,6 +24,34 @@ fn frozen_leader_that_misses_the_rollback_steps_down() {
     });
 }
 
+/// Without a voter, each of the two entries takes three round trips to commit.
+#[test]
+fn frozen_source_resolves_between_the_rollback_and_the_commit_of_its_unfreeze() {
+    run_script(|script| {
+        let source_leader = script.get_next_region_roles().0;
+        let get_source_lag = |it: &Script| it.get_age(it.get_max_resolved_ts(NEXT_REGION));
+        let get_epoch =
+            |it: &Script| it.inspect_replica(NEXT_REGION, source_leader).unwrap().0.epoch;
+        let frozen_epoch = get_epoch(script);
+        script.hold_all_messages(filters::MERGE_REPORTS);
+        script.start_merge();
+        script.expect_message(filters::MERGE_REPORTS);
+        let rollback = script.hold_messages(script.leader, NodeSet::ALL, filters::APPENDS);
+        script.hold_messages(source_leader, NodeSet::ALL, filters::APPENDS);
+        script.wait_for_count("merge_rollbacks", SECOND);
+        script.advance(150 * MILLISECOND);
+        assert!(get_source_lag(script) > 600 * MILLISECOND, "the rollback has not committed");
+
+        script.repair(rollback);
+        script.wait_until(250 * MILLISECOND, |it| get_source_lag(it) < 400 * MILLISECOND);
+        assert_eq!(get_epoch(script), frozen_epoch);
+        let published_ts = script.get_max_resolved_ts(NEXT_REGION);
+        let put = script.start_commit(&[get_key(NEXT_REGION, 0)], "new");
+        script.repair_all();
+        assert!(script.wait_for_commit(put) > published_ts);
+    });
+}
+
 #[test]
 fn source_with_a_log_only_follower_does_not_freeze() {
     run_script_with_config(create_snapshot_config(), |script| {

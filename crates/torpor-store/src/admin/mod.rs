@@ -37,6 +37,7 @@ use crate::worker::Context;
 struct PendingChange {
     index: LogIndex,
     is_freeze: bool,
+    is_unfreeze: bool,
     needs_data: bool,
 }
 
@@ -110,12 +111,16 @@ impl Replica {
     /// Returns whether this leader and one voter can confirm a read or a timestamp. They are no
     /// majority if the leader has no vote itself, or in a joint configuration, which lasts about two
     /// round trips. A source confirms nothing from the moment that it appends its freeze, since the
-    /// target may then take its keys.
+    /// target may then take its keys. That ends when it appends the unfreeze, which it does only once the
+    /// rollback is final in the target's log.
     pub(crate) fn can_confirm(&self) -> bool {
         let pipeline = self.get_awake().and_then(|awake| awake.pipeline.as_ref());
-        let is_freezing =
-            pipeline.is_some_and(|it| it.administration.pending.is_some_and(|it| it.is_freeze));
-        self.is_majority_with_one_voter() && !self.state.is_frozen() && !is_freezing
+        let pending = pipeline.and_then(|it| it.administration.pending);
+        let is_freezing = pending.is_some_and(|it| it.is_freeze);
+        let is_unfreezing = pending.is_some_and(|it| it.is_unfreeze);
+        self.is_majority_with_one_voter()
+            && (!self.state.is_frozen() || is_unfreezing)
+            && !is_freezing
     }
 
     /// It does not rely on the rules by which a demoted leader or candidate steps down.
@@ -132,10 +137,11 @@ impl Replica {
     fn propose_admin(&mut self, command: AdminCommand, context: &mut Context) {
         self.fail_unappended_requests("is changing the region", context);
         let is_freeze = matches!(command, AdminCommand::Freeze { .. });
+        let is_unfreeze = matches!(command, AdminCommand::Unfreeze);
         let needs_data = command.needs_data();
         let index = self.append_command(&Command::Admin(Box::new(command)), context);
         self.get_administration().expect("a leader proposes").pending =
-            Some(PendingChange { index, is_freeze, needs_data });
+            Some(PendingChange { index, is_freeze, is_unfreeze, needs_data });
     }
 
     pub(crate) fn handle_command(&mut self, command: RegionCommand, context: &mut Context) {

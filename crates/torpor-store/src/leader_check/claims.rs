@@ -19,7 +19,12 @@ impl Replica {
                 Some(ClaimIndexes { last: applied.index, commit: applied.index })
             }
             Activity::Awake(awake) => {
-                let (last, commit) = (awake.group.get_last_index(), awake.group.get_commit());
+                let commit = awake.group.get_commit();
+                // Only the unfreeze can follow, and it changes no row and no lock.
+                let last = match self.state.is_frozen() {
+                    true => commit.index,
+                    false => awake.group.get_last_index(),
+                };
                 (commit.term == awake.group.get_term() && awake.group.is_term_safe())
                     .then_some(ClaimIndexes { last, commit: commit.index })
             }
