@@ -1,10 +1,10 @@
 //! A merge or a move that a fault keeps from finishing stalls no region, and repeats no election.
 
-use torpor_proto::NodeId;
 use torpor_proto::message::NodeMessage;
 use torpor_proto::placement::ToPlacement;
 use torpor_proto::region::{MovePhase, RegionAction};
-use torpor_sim::{MessageFilter, NodeSet, filters, get_key};
+use torpor_proto::{NodeId, RegionId};
+use torpor_sim::{Fault, MessageFilter, NodeSet, filters, get_key};
 
 use crate::fixture::*;
 
@@ -49,6 +49,28 @@ fn frozen_source_resolves_between_the_rollback_and_the_commit_of_its_unfreeze() 
         let put = script.start_commit(&[get_key(NEXT_REGION, 0)], "new");
         script.repair_all();
         assert!(script.wait_for_commit(put) > published_ts);
+    });
+}
+
+/// The entry that raises the epoch blocks the log until it has committed.
+#[test]
+fn new_leader_of_a_source_with_locks_postpones_its_unfreeze_for_a_limited_time() {
+    run_script(|script| {
+        let (source_leader, follower) = script.get_next_region_roles();
+        let get_epoch = |it: &Script| it.inspect_replica(NEXT_REGION, follower).unwrap().0.epoch;
+        let first_epoch = get_epoch(script);
+        script.hold_all_messages(filters::DECISION_REPLIES);
+        let keys = [NEXT_REGION, RegionId(3)].map(|region| get_key(region, 0));
+        let _commit = script.start_commit(&keys, "new");
+        script.expect_message(filters::COMMIT_DECISION_REQUESTS);
+        script.advance(600 * MILLISECOND);
+        script.start_merge();
+        script.advance(50 * MILLISECOND);
+        script.inject(Fault::PauseProcess(source_leader));
+        script.wait_for_count("merge_rollbacks", SECOND);
+        script.advance(FAILOVER_TIMEOUT);
+        assert_eq!(get_epoch(script), first_epoch);
+        script.wait_until(FAILOVER_TIMEOUT, |it| get_epoch(it) > first_epoch);
     });
 }
 

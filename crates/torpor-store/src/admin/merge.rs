@@ -31,6 +31,7 @@ const MERGE_TIMEOUT: Duration = Duration::from_millis(500);
 /// the latest sign that the source has not frozen. So it stalls for no longer than after a rollback.
 const FREEZE_TIMEOUT: Duration = Duration::from_millis(600);
 /// Those signs count for this long after the merge was prepared, during which the source refuses locks.
+/// After a rollback, a new leader of the source gets as long to resolve its locks.
 const MAX_FREEZE_DELAY: Duration = Duration::from_secs(2);
 /// A query is repeated in every round.
 const LOCK_REFUSAL_ROUNDS: u32 = 2;
@@ -224,9 +225,14 @@ impl Replica {
         if self.is_leader() && self.state.descriptor.epoch == epoch {
             self.wake(context);
             if self.can_append() {
-                self.get_administration().expect("it can append").lock_refusal_end =
-                    context.env.now;
-                self.propose_admin(AdminCommand::Unfreeze, context);
+                let (now, is_late) = (context.env.now, !self.can_begin_change(context));
+                let pipeline = self.get_pipeline().expect("it can append");
+                pipeline.administration.lock_refusal_end = now;
+                // The entry would block the resolution of inherited locks. A frozen source has none.
+                let is_new_leader = now < pipeline.administration.created_at + MAX_FREEZE_DELAY;
+                if !(is_new_leader && is_late && pipeline.has_locks()) {
+                    self.propose_admin(AdminCommand::Unfreeze, context);
+                }
             }
         }
     }

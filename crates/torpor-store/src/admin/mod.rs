@@ -55,6 +55,7 @@ pub(crate) struct Administration {
     has_rolled_back_merge: bool,
     /// The source of a merge grants no lock until then.
     lock_refusal_end: MonotonicTime,
+    created_at: MonotonicTime,
     sizing: Sizing,
 }
 
@@ -69,6 +70,7 @@ impl Administration {
             prepared_merge: None,
             has_rolled_back_merge: false,
             lock_refusal_end: now,
+            created_at: now,
             sizing: Sizing::new(state, applied_index, now),
         }
     }
