@@ -64,12 +64,7 @@ impl Default for ClusterConfig {
             region_count: 3,
             version: VersionRange::SUPPORTED.max,
             // Many scripts are about the snapshot that a follower needs once its leader has hibernated.
-            store_tuning: torpor_store::Tuning {
-                max_stored_log_bytes: 0,
-                // A script can act between any two messages. The random scenarios draw larger batches.
-                max_batch_messages: 1,
-                ..Default::default()
-            },
+            store_tuning: torpor_store::Tuning { max_stored_log_bytes: 0, ..Default::default() },
             member_tuning: Default::default(),
             credit_tuning: CreditTuning::default(),
             settings: ClusterSettings {
