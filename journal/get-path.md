@@ -79,5 +79,5 @@ store, 8% in HTTP/2, 6% in Tokio and 4% in the router. No function of Torpor had
 - **That hash maps and allocations were most of the cost.** They were about a third on four cores, and less on 32.
 - Grouping messages by store changes the simulator's random delays, and two scripts then failed. One assumed an order of two events, and failed for 13 of
   30 other seeds without batches; it now waits for both. The other is
-  [an open bug](bugs/busy-region-never-merges-between-distant-zones.md): the leader of a frozen source fails, and the lag reaches 3.0 to 3.2 s at a round trip of 150 ms. That
-  happened with 1 of 20 seeds in the old order, and 3 of 20 in the new one. Scripts use batches of one message, which keeps their schedules, and random scenarios draw 1, 3 or 256.
+  [a bug](bugs/busy-region-never-merges-between-distant-zones.md#a-store-fails-during-the-merge): the leader of a frozen source failed, and the lag reached 3.0 to 3.2 s at a round trip of 150 ms. That
+  happened with 1 of 20 seeds in the old order, and 3 of 20 in the new one. Scripts at first used batches of one message, which hid it. They now use the default size, and random scenarios draw 1, 3 or 256.

@@ -32,6 +32,35 @@ In the simulator, all 72 merges at 120, 150 and 196 ms then took 1.5 to 2.5 s, w
 
 **Tests.** `region_with_cross_region_transactions_merges_between_distant_zones` and `feed_stays_fresh_if_a_store_fails_while_a_busy_region_merges_between_distant_zones`.
 
+## A store fails during the merge
+
+When messages were first batched, the second of those tests failed with 3 of 20 seeds, at up to 3.2 s. At first the scripts were given batches of one message, which hid that.
+Batching was not the cause: a delayed link carries each message by itself, so only the schedule had changed. After the timestamps were pipelined, the worst of 40 seeds was 2.92 s.
+
+**Cause.** While a voter is down, a change commits only after its certification, in three round trips. The feed waited for the detection, an election, the rollback and the unfreeze in series.
+A source that never froze also appends an unfreeze, which blocked the resolution of the locks that its new leader had inherited.
+
+**Fix.** The source confirms timestamps and reads once it has appended its unfreeze, and its claims omit that entry. The rollback is final by then, which the unfreeze itself relies on.
+And in its first 2 s, a leader of the source postpones the unfreeze while it has locks and is late.
+
+The table has that test's load in the simulator, with 40 seeds and each store paused at 8 moments (150 ms) or 10 (196 ms).
+
+| Round trip | Variant | Median | 99th percentile | Worst | Lags above 3 s |
+| --- | --- | --- | --- | --- | --- |
+| 150 ms | Before | 1.96 s | 2.65 s | 2.92 s | 0 of 960 |
+| 150 ms | The first change, or both | 1.91 s | 2.43 s | 2.55 s | 0 |
+| 196 ms | Before | 2.45 s | 3.27 s | 3.83 s | 89 of 1,200 |
+| 196 ms | The first change | 2.35 s | 3.21 s | 3.83 s | 40 |
+| 196 ms | Both | 2.34 s | 3.04 s | 3.30 s | 25 |
+| 196 ms | No merge | 2.47 s | 2.96 s | 3.13 s | 6 |
+
+A new leader of the target could roll back at once instead of in its next round. That was built and dropped: it saved about 10 ms at the median, and nothing in the tail.
+
+**Open.** At 196 ms the bound is still exceeded if the target's leader fails near the merge's commit. In the worst case it had just appended that entry. Its successor applied it 1.5 s after the failure,
+and the consumer took another 0.6 s, in which it reloaded the routes. In one trace without any fault but the delay, a store also went on probation after a stall. That cause was not found.
+
+**Tests.** `frozen_source_resolves_between_the_rollback_and_the_commit_of_its_unfreeze` and `new_leader_of_a_source_with_locks_postpones_its_unfreeze_for_a_limited_time`.
+
 ## Open: moves
 
 A move has three steps that each wait for a moment at which the resolved timestamp is not late. In the simulator, 12 moves took 3 to 21.5 s at 150 ms, and 3.5 to 8 s at 196 ms. Refusing locks before each step
