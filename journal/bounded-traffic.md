@@ -74,6 +74,8 @@ the load is scaled down by 64 and the interval of certifications is not.
 - The new schedule made `campaigns_that_saturate_the_workers_elect_every_region` fail, at one of six seeds. A round of 1.2 s had three effects in turn: the store
   reported a lack of timestamps that it had not requested, a listed vote outlasted its timer, and the store declared itself stalled. Each now has its own rule, and
   the script passed only with all three. They were not tried alone, apart from the first.
+- The first and the third of those rules took any silent neighbor for a lost zone. A leader that was cut from one follower, and whose worker then stalled,
+  stayed healthy for 2.3 s beside a healthy majority. A neighbor now counts as down only if no answering one has a link to it, which cut that lag from 2.7 s to 1.1 s.
 
 ## Not done
 

@@ -102,6 +102,22 @@ fn campaigns_that_saturate_the_workers_elect_every_region() {
     script.run_checkers_except(&[Property::ResolvedFreshness]);
 }
 
+/// Both followers are a healthy majority, so the cut must not extend the leader's timeouts.
+#[test]
+fn stalled_leader_that_is_cut_from_one_follower_is_replaced_without_delay() {
+    let config = ClusterConfig { worker_counts: vec![1; 3], ..ClusterConfig::default() };
+    let stall_timeout = config.store_tuning.get_stall_timeout();
+    run_script_with_config(config, |script| {
+        let (leader, [cut_follower, _]) = script.get_roles();
+        script.cut_links(leader, cut_follower);
+        script.advance(2 * SECOND);
+        assert_eq!(script.find_leader(REGION), Some(leader));
+        script.inject(Fault::PauseWorker { store: leader, worker_index: 0 });
+        let lag = script.measure_max_lag(2 * MAX_LAG);
+        assert!(lag < 2 * stall_timeout, "the lag is {lag:?}");
+    });
+}
+
 /// Such campaigns would count toward `max_campaigns`, and delay the regions that have a majority.
 #[test]
 fn voter_does_not_campaign_while_both_other_stores_are_stalled() {

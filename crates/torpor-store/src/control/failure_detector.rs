@@ -383,6 +383,17 @@ impl FailureDetector {
         self.running_time < neighbor.get_deadline(&self.tuning)
     }
 
+    /// Counts the silent neighbors to which no answering neighbor has a link. Any other silent neighbor
+    /// is only cut from this store, and can form a majority without it.
+    pub fn count_down_neighbors(&self) -> usize {
+        let is_linked = |id: NodeId| {
+            let observers = self.neighbors.values().filter(|it| self.is_answering(it));
+            let mut statuses = observers.filter_map(|it| it.liveness.status.as_ref());
+            statuses.any(|status| status.find_link(id).is_some())
+        };
+        self.neighbors.iter().filter(|(id, it)| !self.is_answering(it) && !is_linked(**id)).count()
+    }
+
     /// Returns the time until the next heartbeat, or until a neighbor would be suspected.
     pub fn get_heartbeat_delay(&self) -> Duration {
         let neighbors = self.neighbors.values().filter(|neighbor| self.is_answering(neighbor));
@@ -415,8 +426,8 @@ impl FailureDetector {
         let round_duration = self.round_started_at.map(|time| self.running_time - time);
         // While a zone is down, each region needs this store, and giving it up would only end their elections.
         let is_needed = || {
-            let silent_count = self.neighbors.values().filter(|it| !self.is_answering(it)).count();
-            silent_count > 0 && 2 * silent_count >= self.neighbors.len()
+            let down_count = self.count_down_neighbors();
+            down_count > 0 && 2 * down_count >= self.neighbors.len()
         };
         let timeout = self.tuning.get_stall_timeout();
         if round_duration.is_some_and(|it| {

@@ -304,11 +304,11 @@ impl Control {
     pub fn flush(&mut self, now: MonotonicTime) {
         self.detector.advance_time(now);
         if now >= self.next_heartbeat_at {
-            // A long round requests no timestamp, which would look like a lack of them. Beside a silent
-            // neighbor that deposes this store for nothing, since a successor needs its vote and its rounds.
+            // A long round requests no timestamp, which would look like a lack of them. While a neighbor
+            // is down, that deposes this store for nothing, since a successor needs its vote and its rounds.
             if matches!(self.phase, Phase::Running(_))
                 && !self.is_round_timestamp_requested
-                && self.liveness.neighbors.values().any(Option::is_none)
+                && self.detector.count_down_neighbors() > 0
                 && self.liveness.status.health == Health::Healthy
             {
                 self.placement.request_timestamp(TimestampWaiter::Driver(None));
