@@ -194,6 +194,19 @@ fn snapshot_offer_of_a_region_with_many_large_locks_fits_a_frame() {
             matches!(message, NodeMessage::ToPlacement(ToPlacement::Decisions { .. }))
         },
     };
+    const OFFERS: MessageFilter = MessageFilter {
+        name: "OFFERS",
+        matches: |message| {
+            matches!(
+                message,
+                NodeMessage::Region(RegionMessage {
+                    region: NEXT_REGION,
+                    body: RegionBody::SnapshotOffer(_),
+                    ..
+                })
+            )
+        },
+    };
     const OVERSIZED_OFFERS: MessageFilter = MessageFilter {
         name: "OVERSIZED_OFFERS",
         matches: |message| {
@@ -223,8 +236,12 @@ fn snapshot_offer_of_a_region_with_many_large_locks_fits_a_frame() {
     script.wait_until(10 * SECOND, |it| it.get_status(NEXT_REGION, participant).lock_count == 37);
     script.hold_all_messages(OVERSIZED_OFFERS);
     script.repair(crash);
-    let offer = script.wait_for_message(OVERSIZED_OFFERS, MAX_LAG);
-    assert!(offer.is_none(), "the offer exceeds the frame limit of 256 MiB");
+    let (_, first_offer) = script.capture_message(OFFERS, MAX_LAG).expect("the leader offers");
+    // 36 locks would fit a frame.
+    assert_eq!(script.get_status(NEXT_REGION, participant).lock_count, 37);
+    let is_oversized = (OVERSIZED_OFFERS.matches)(&first_offer)
+        || script.wait_for_message(OVERSIZED_OFFERS, MAX_LAG).is_some();
+    assert!(!is_oversized, "the offer exceeds the frame limit of 256 MiB");
     // Meanwhile the coordinators have repeated some attempts, whose decisions they do not get.
     let lock_counts =
         [participant, follower].map(|it| script.get_status(NEXT_REGION, it).lock_count);
