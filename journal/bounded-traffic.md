@@ -61,7 +61,7 @@ of the busiest node of its role. It found three causes that no script had shown:
 Of the profile's first 60 seeds, 22 fail without these rules, with up to 8.7 times the messages and 46 campaigns of the members. **One still fails:** in seed 1845, a member
 is cut from another and from five stores, and the third has 3.2 times the messages.
 
-Catching up is exempt: snapshots, the bytes of appends and frames after the repair, and the share of a second in which a backlog of writes is served.
+Catching up is exempt: snapshots, the bytes of appends and frames for 6 s after the repair, and the share of a second in which a backlog of writes is served.
 The simulator has no dials, so `DialSchedule` has its own tests. The profile has six or nine stores. With three, a zone's loss gives a member 3.1 times its messages, since
 the load is scaled down by 64 and the interval of certifications is not.
 

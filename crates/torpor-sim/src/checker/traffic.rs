@@ -1,8 +1,8 @@
 //! No fault multiplies a node's traffic or the campaigns, and service returns while the load continues.
 //!
 //! The reference is the busiest node of the same role at full load, since a fault moves leaderships.
-//! Catching up is exempt: snapshots, the entries and changes that are sent after the repair, and the share
-//! of a second in which more writes succeed than are offered.
+//! Catching up is exempt: snapshots, the entries and changes that are sent within [`RECOVERY_DURATION`] of
+//! the repair, and the share of a second in which more writes succeed than are offered.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -36,13 +36,13 @@ const UNITS: [&str; 2] = ["messages", "bytes"];
 #[derive(Debug)]
 pub(crate) struct TrafficMeter {
     start_time: VirtualTime,
-    pub is_repaired: bool,
+    pub is_recovering: bool,
     volumes: BTreeMap<(u64, NodeId), BTreeMap<&'static str, Volume>>,
 }
 
 impl TrafficMeter {
     pub fn new(start_time: VirtualTime) -> Self {
-        Self { start_time, is_repaired: false, volumes: BTreeMap::new() }
+        Self { start_time, is_recovering: false, volumes: BTreeMap::new() }
     }
 
     pub fn record_message(&mut self, now: VirtualTime, nodes: [NodeId; 2], message: &NodeMessage) {
@@ -52,7 +52,7 @@ impl TrafficMeter {
                 .for_each(|it| self.record_message(now, nodes, &it));
         }
         let Some(kind) = classify_message(message) else { return };
-        let is_backlog = self.is_repaired && matches!(kind, "append" | "frame");
+        let is_backlog = self.is_recovering && matches!(kind, "append" | "frame");
         let byte_count = if is_backlog { 0 } else { codec::encode(message).len() };
         let second = (now - self.start_time).as_secs();
         for node in nodes {

@@ -166,8 +166,10 @@ impl Cluster {
             faults.into_iter().for_each(|fault| _ = cluster.inject(fault));
             cluster.advance(fault_duration);
             cluster.repair_all();
-            cluster.environment.traffic_meter.iter_mut().for_each(|it| it.is_repaired = true);
-            cluster.advance(traffic::RECOVERY_DURATION + MEASUREMENT_DURATION);
+            cluster.environment.traffic_meter.iter_mut().for_each(|it| it.is_recovering = true);
+            cluster.advance(traffic::RECOVERY_DURATION);
+            cluster.environment.traffic_meter.iter_mut().for_each(|it| it.is_recovering = false);
+            cluster.advance(MEASUREMENT_DURATION);
         });
         let record = LoadedFaultRecord {
             description,
