@@ -63,7 +63,7 @@ is cut from another and from five stores, and the third has 3.2 times the messag
 
 Catching up is exempt: snapshots, the bytes of appends and frames for 6 s after the repair, and the share of a second in which a backlog of writes is served.
 The simulator has no dials, so `DialSchedule` has its own tests. The profile has six or nine stores. With three, a zone's loss gives a member 3.1 times its messages, since
-the load is scaled down by 64 and the interval of certifications is not.
+the load is scaled down by 64 and the interval of certifications is not. That fails 3 of 60 seeds, all with the shorter frame interval of relays, and is an expected failure in `known_gaps.rs`.
 
 ## What went wrong on the way
 

@@ -217,18 +217,24 @@ impl ClusterConfig {
         config.with_drawn_storage_limits()
     }
 
-    /// Draws a cluster with the limits that [`Cluster::run_fault_at_full_load`](crate::Cluster) needs.
-    pub(crate) fn draw_for_full_load(random: &mut Random) -> Self {
+    /// Has the limits that [`Cluster::run_fault_at_full_load`](crate::Cluster) needs.
+    pub fn create_for_full_load(store_count: usize, region_count: u64) -> Self {
         let mut config = Self {
-            seed: random.draw_u64(),
-            // The interval of a member's certifications is not scaled, so the load of three slow stores
-            // is too small a reference for them.
-            worker_counts: vec![1; random.choose(&[6, 9])],
-            region_count: random.choose(&[12, 36, 96]),
+            worker_counts: vec![1; store_count],
+            region_count,
             ..Self::with_scaled_limits()
         };
         // A frame to the placement service then carries as many writes as in a large cluster.
         config.store_tuning.placement_frame_cost *= OVERLOAD_CPU_SLOWDOWN;
+        config
+    }
+
+    pub(crate) fn draw_for_full_load(random: &mut Random) -> Self {
+        let mut config = Self {
+            seed: random.draw_u64(),
+            // Three stores exceed the limit: see `tests/hazards/known_gaps.rs`.
+            ..Self::create_for_full_load(random.choose(&[6, 9]), random.choose(&[12, 36, 96]))
+        };
         if random.draw_bool(50) {
             // A relay and the stores of its group share that time.
             config.store_tuning.max_direct_stores = 1;

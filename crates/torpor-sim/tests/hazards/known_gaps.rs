@@ -519,3 +519,19 @@ fn count_members_after_restart_of_canceled_learner(is_disk_old: bool) -> usize {
     script.advance(2 * MAX_LAG);
     (members & script.get_serving_nodes()).count_nodes()
 }
+
+/// The peak is about 3.1 times the reference, so only some seeds exceed the limit.
+#[test]
+#[should_panic(expected = "messages in one second")]
+fn zone_loss_does_not_triple_the_messages_of_a_member_with_three_stores() {
+    for seed in 0..24 {
+        let mut config = ClusterConfig { seed, ..ClusterConfig::create_for_full_load(3, 96) };
+        config.store_tuning.max_direct_stores = 1;
+        config.store_tuning.placement_frame_cost /= 5;
+        let mut script = Script::new(config);
+        let follower = (script.get_members() - script.get_placement_leader().unwrap()).to_vec()[0];
+        let zone = list_zone(&script, follower);
+        script.run_fault_at_full_load(4 * SECOND, |_| vec![Fault::CutLinks(Links::around(zone))]);
+        script.run_checkers();
+    }
+}
