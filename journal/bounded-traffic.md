@@ -65,6 +65,9 @@ Catching up is exempt: snapshots, the bytes of appends and frames for 6 s after 
 The simulator has no dials, so `DialSchedule` has its own tests. The profile has six or nine stores. With three, a zone's loss gives a member 3.1 times its messages, since
 the load is scaled down by 64 and the interval of certifications is not. That fails 3 of 60 seeds, all with the shorter frame interval of relays, and is an expected failure in `known_gaps.rs`.
 
+Without the pacing of a member's certifications, 2 of 16 seeds fail, with six times the messages. That is the checker's mutation. With a `ResendBudget` that admits
+every try, all of 30 seeds pass, so the profile does not show what that rule gains by itself.
+
 ## What went wrong on the way
 
 - An interval of 15 ms between a member's certifications made 100 sequential commits during a zone's loss take 14.8 ms each instead of 12.2 ms. At 9 ms, the

@@ -21,8 +21,8 @@ const SAFETY_PROPERTIES: [&str; 7] = [
     "expiry",
     "complete transfers",
 ];
-const LIVENESS_PROPERTIES: [&str; 3] =
-    ["P4 resolved timestamp freshness", "P5 silence", "recovery"];
+const LIVENESS_PROPERTIES: [&str; 4] =
+    ["P4 resolved timestamp freshness", "P5 silence", "recovery", "bounded traffic"];
 /// The checkers that run during a simulation report by a panic: a part of its message, and its property.
 const PANICKING_CHECKERS: [(&str, &str); 2] =
     [("the restart of store ", SAFETY_PROPERTIES[0]), (" repeats a change", SAFETY_PROPERTIES[4])];
