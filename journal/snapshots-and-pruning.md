@@ -22,6 +22,11 @@ A prune writes a mark, and then deletes only files from up to the marked snapsho
 a running backup. The names of later chunks have their snapshot's timestamp, so equal contents never revive a file that a prune is deleting.
 A prune does not know of a running restore, which fails if it needs a deleted file.
 
+**A late writer truncated a pruned log** (found by review). A store that paused within an append writes the shard's head after a takeover, a snapshot and a prune. No segment continued that head, so
+a restore silently ended at the snapshot, and a new writer would have continued there. The late store can also create its pruned segment again, with an end above the snapshot that is on no chain, so a comparison
+with the snapshot alone is not enough. A reader now lists the marks after it has followed the head. In a pruned log whose end is below the mark or below a later segment, it restarts at a kept segment, and it fails if the
+end stays below the mark. That costs one listing, and one more for each shard of a pruned log. If the late end is above every segment and a new writer starts at it, the log has a gap, at which a restore fails.
+
 ## Encryption
 
 The storage layer encrypts whole files, so chunks, segments and the manifest need no code of their own. Each file has its own key, from a

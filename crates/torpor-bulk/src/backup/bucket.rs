@@ -215,6 +215,18 @@ impl Bucket {
             .map_err(|error| self.convert_error("list", directory, error))
     }
 
+    /// Returns the file names in `directory` that sort after the object `name`, whose path includes `directory`.
+    pub async fn list_names_after(&self, directory: &str, name: &str) -> Result<Vec<String>> {
+        let (prefix, offset) = (self.get_path(directory), self.get_path(name));
+        let list = || {
+            let objects = self.store.list_with_offset(Some(&prefix), &offset);
+            objects.map_ok(|it| it.location.filename().unwrap_or_default().to_owned()).try_collect()
+        };
+        self.repeat_request(list)
+            .await
+            .map_err(|error| self.convert_error("list", directory, error))
+    }
+
     pub async fn delete_objects(&self, names: Vec<String>) -> Result<()> {
         let delete = || {
             let paths = Vec::from_iter(names.iter().map(|name| Ok(self.get_path(name))));

@@ -14,6 +14,7 @@ use super::{ChangeLog, SegmentLink};
 use crate::backup::catalog::Catalog;
 use crate::backup::changes::ChangeBatch;
 use crate::backup::records::decode_txns;
+use crate::backup::snapshots::read_pruned_ts;
 use crate::backup::storage::Storage;
 
 /// Of all shards together. Most segments are small, so their round trips limit the rate.
@@ -28,16 +29,67 @@ struct ShardReader {
 impl ChangeLog {
     /// Returns the end of each shard.
     pub(super) async fn read_ends(self, storage: &Storage) -> Result<Vec<HistoryPosition>> {
-        let read_end = async |shard_index| {
-            let mut end = Segment::read(storage, &self.get_head_name(shard_index)).await?.end;
-            while let Some(next) =
-                Segment::find(storage, &self.get_segment_name(shard_index, end.timestamp)).await?
+        let shard_indexes = 0..self.shard_count;
+        let ends = try_join_all(shard_indexes.map(async |shard_index| {
+            let head = Segment::read(storage, &self.get_head_name(shard_index)).await?;
+            self.follow_segments(storage, shard_index, head).await
+        }))
+        .await?;
+        // After the segments, since a prune writes its mark before it deletes any.
+        let pruned_ts = read_pruned_ts(storage).await?;
+        if pruned_ts <= self.start_ts {
+            return Ok(ends);
+        }
+        let correct_end = |(index, end)| self.correct_pruned_end(storage, index, end, pruned_ts);
+        try_join_all((0..).zip(ends).map(correct_end)).await
+    }
+
+    /// Returns the end of the chain that continues `segment`.
+    async fn follow_segments(
+        self,
+        storage: &Storage,
+        shard_index: u32,
+        segment: Segment,
+    ) -> Result<HistoryPosition> {
+        let mut end = segment.end;
+        while let Some(next) =
+            Segment::find(storage, &self.get_segment_name(shard_index, end.timestamp)).await?
+        {
+            end = next.end;
+        }
+        Ok(end)
+    }
+
+    /// A late writer can move the head to a pruned segment, or create such a segment again with another end.
+    /// No segment continues that `end`, so the search restarts at a segment that the prune has kept.
+    async fn correct_pruned_end(
+        self,
+        storage: &Storage,
+        shard_index: u32,
+        end: HistoryPosition,
+        pruned_ts: Timestamp,
+    ) -> Result<HistoryPosition> {
+        if let Some(bucket) = storage.get_bucket().filter(|_| end.timestamp >= pruned_ts) {
+            // A complete listing takes one request for every 1,000 segments.
+            let directory = self.get_shard_directory(shard_index);
+            let name = self.get_segment_name(shard_index, end.timestamp);
+            let names = bucket.list_names_after(&directory, &name).await?;
+            if !names.iter().any(|name| name.parse().is_ok_and(|it| Timestamp(it) > end.timestamp))
             {
-                end = next.end;
+                return Ok(end);
             }
-            Ok(end)
-        };
-        try_join_all((0..self.shard_count).map(read_end)).await
+        }
+        let starts = self.list_segment_files(storage, shard_index).await?.map(|file| file.0);
+        let max_start_ts = end.timestamp.max(pruned_ts);
+        let start_ts = starts.filter(|it| *it <= max_start_ts).max().unwrap_or(self.start_ts);
+        let name = self.get_segment_name(shard_index, start_ts);
+        let segment = Segment::read(storage, &name).await?;
+        let end = self.follow_segments(storage, shard_index, segment).await?;
+        let missing_name = self.get_segment_name(shard_index, end.timestamp);
+        (end.timestamp >= pruned_ts)
+            .then_some(end)
+            .with_context(|| format!("it is missing below the first snapshot at {pruned_ts}"))
+            .with_context(|| storage.describe_damage(&missing_name))
     }
 
     pub async fn read_oldest_head_ts(self, storage: &Storage) -> Result<Timestamp> {
@@ -160,6 +212,7 @@ mod tests {
     use super::*;
     use crate::backup::catalog::SavedFeed;
     use crate::backup::records::RecordEncoder;
+    use crate::backup::snapshots::format_mark_name;
 
     /// A shard has a transaction at each timestamp with its remainder.
     async fn write_shard(storage: &Storage, log: ChangeLog, shard_index: u32, bounds: &[u64]) {
@@ -185,6 +238,29 @@ mod tests {
             for file in [segment, Segment::create_head(log.get_head_name(shard_index), end)] {
                 storage.write_file(&file.name, file.encode_file().unwrap()).await.unwrap();
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn late_writer_does_not_truncate_a_pruned_log() {
+        // The prune at 25 has kept the segments from 24 on. Each late writer started at 13.
+        for (late_end_ts, creates_segment) in [(18, false), (20, true), (27, true)] {
+            let directory = tempfile::tempdir().unwrap();
+            let storage = Storage::open(directory.path(), None).unwrap();
+            let log = ChangeLog::new(Timestamp(10), 1);
+            let remove_segment = |from_ts| {
+                let name = log.get_segment_name(0, Timestamp(from_ts));
+                std::fs::remove_file(directory.path().join(name)).unwrap();
+            };
+            write_shard(&storage, log, 0, &[24, 30, 36]).await;
+            storage.write_durable_file(&format_mark_name(Timestamp(25))).await.unwrap();
+            write_shard(&storage, log, 0, &[13, late_end_ts]).await;
+            if !creates_segment {
+                remove_segment(13);
+            }
+            assert_eq!(log.read_end(&storage).await.unwrap().timestamp, Timestamp(36));
+            remove_segment(24);
+            assert!(late_end_ts > 25 || log.read_end(&storage).await.is_err());
         }
     }
 
