@@ -11,6 +11,8 @@ use torpor_bench::{Progress, ProgressCallback};
 use crate::output::print_notice;
 use crate::signals::wait_for_termination;
 
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+
 /// Shows one status line on a terminal. With `keeps_lines`, it also prints each stage and each
 /// second's figures, on a terminal or not.
 ///
@@ -22,7 +24,7 @@ pub async fn run_with_progress<T>(
     let termination = wait_for_termination();
     let spinner = ProgressBar::new_spinner()
         .with_style(ProgressStyle::with_template("{spinner} {wide_msg}")?);
-    spinner.enable_steady_tick(Duration::from_millis(100));
+    spinner.enable_steady_tick(TICK_INTERVAL);
     let callback_spinner = spinner.clone();
     let on_progress = Rc::new(move |progress: Progress<'_>| {
         let line = format_progress(&progress);
@@ -48,7 +50,7 @@ pub fn start_spinner(message: impl Into<Cow<'static, str>>) -> ProgressBar {
         .with_style(style.expect("the template is valid"))
         .with_message(message)
         .with_finish(ProgressFinish::AndClear);
-    spinner.enable_steady_tick(Duration::from_millis(100));
+    spinner.enable_steady_tick(TICK_INTERVAL);
     spinner
 }
 
