@@ -53,7 +53,8 @@ that broker would leave an open transaction at each start, since only the commit
 
 - The sink needs the rights to read the topic and to use its transactional ID.
 - A killed sink's open transaction blocks `read_committed` consumers until its successor starts, or for 15 s.
-- A topic of an earlier release states no progress. After a restore, `migration.rs` still searches it. That search now counts every undated tombstone of 0.3.0 from after the backup as a loss, and cannot notice a running sink of 0.4.0.
+- A topic of an earlier release states no progress. After a restore, `migration.rs` still searches it. That search now counts every undated tombstone of 0.3.0 from after the backup as a loss.
+  The rewrite had dropped 0.4.0's wait for 3 s without a resolved record of the old sink, and its test. A review found that nothing else stops that sink, which has no transactional ID, so both are back. The check runs before and after the subscription, so such a topic delays its first sink by 6 s.
 - The code has not shrunk: 2,198 lines instead of 2,160. The queues, the statistics and the socket tricks are gone. The reader, the checks at the start, the search of old topics and the mode without transactions have taken their space.
 
 ## Measured

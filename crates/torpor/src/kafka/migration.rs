@@ -1,6 +1,6 @@
 //! Reads the topics of releases up to 0.4.0, whose records state no progress.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,9 +18,15 @@ use super::records::{
     COMMIT_TS_HEADER, CONTROL_HEADER, ORIGINAL_TS_HEADER, RESTORED_FEED_HEADER, RestoredFeedId,
 };
 use super::topic::Topic;
+use crate::output::print_notice;
 
 /// A search ends this far before the time of its records, since the clocks and the lags of several sinks differ.
 pub const SEARCH_MARGIN: Duration = Duration::from_secs(10);
+/// Nothing fences a sink of these releases. It counts as stopped once it has written no resolved record for this long.
+const OLD_SINK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The offset of the source's last resolved record of one shard, by partition.
+type ResolvedOffsets = BTreeMap<i32, i64>;
 
 pub struct ControlRecord {
     pub feed: String,
@@ -48,9 +54,28 @@ pub struct SourceSearch {
 }
 
 impl SourceSearch {
+    /// Waits while the source's sink of this shard writes resolved records, unless the topic has a lost change.
     pub async fn read_timestamps(self, topic: &Arc<Topic>) -> Result<RecordTimestamps> {
+        let mut previous_offsets = ResolvedOffsets::new();
+        loop {
+            let (timestamps, offsets) = self.clone().search_topic(topic).await?;
+            if offsets == previous_offsets || timestamps.write_ts > self.restored_ts {
+                return Ok(timestamps);
+            }
+            if !previous_offsets.is_empty() {
+                print_notice(format_args!(
+                    "kafka: the old cluster's sink of this feed still writes to the topic; stop it"
+                ));
+            }
+            previous_offsets = offsets;
+            tokio::time::sleep(OLD_SINK_TIMEOUT).await;
+        }
+    }
+
+    async fn search_topic(self, topic: &Arc<Topic>) -> Result<(RecordTimestamps, ResolvedOffsets)> {
         read_topic(topic, move |reader| {
-            let mut timestamps = RecordTimestamps::default();
+            let (mut timestamps, mut offsets) =
+                (RecordTimestamps::default(), ResolvedOffsets::new());
             let (mut expiries, mut tombstones) = (BTreeSet::new(), BTreeSet::new());
             reader.search_backward(|message| {
                 let header = find_header(message, RESTORED_FEED_HEADER);
@@ -63,6 +88,8 @@ impl SourceSearch {
                         timestamps.merge(RecordTimestamps::from_write(record.timestamp));
                     } else if record.feed == self.feed_id.name && record.shard == self.shard {
                         timestamps.merge(RecordTimestamps::from_end(record.timestamp));
+                        let offset = offsets.entry(message.partition()).or_default();
+                        *offset = message.offset().max(*offset);
                     }
                     record.timestamp
                 } else if let Some((key, timestamp, kind)) = decode_change(message) {
@@ -90,7 +117,7 @@ impl SourceSearch {
             })?;
             let delete_ts = tombstones.difference(&expiries).last().copied();
             timestamps.merge(RecordTimestamps::from_write(delete_ts.unwrap_or_default()));
-            Ok(timestamps)
+            Ok((timestamps, offsets))
         })
         .await
     }
