@@ -65,3 +65,13 @@ A backlog of 400,000 changes went to librdkafka's mock brokers, in alternating r
 | --- | --- | --- |
 | 0.4.0 | 3.4, 2.6 and 2.0 s | 1.65, 1.42 and 1.07 s |
 | With transactions | 2.4, 2.7 and 1.9 s | 1.74, 1.66 and 1.43 s |
+
+## Open
+
+A review found these by reading. The documents had claimed that no such bug was left.
+
+- **A topic without a progress** has only the search of 0.4.0, with [its limits](bugs/restored-sink-keeps-lost-changes.md#open): two restores without a sink between them, and an old sink that writes after the wait.
+- **A topic whose retention has deleted every record** looks like a new one, so nothing is checked.
+- **The progress of an aborted transaction counts.** The sink reads uncommitted records, so `check_start` accepts a feed that a seek has moved up to such a checkpoint, and `read_committed` consumers lack the changes. A plain
+  restart is safe, since the sink acknowledges only after a commit. `read_committed` for the whole search is no fix: another shard's open transaction would hide the latest progress, the epoch could repeat, and the check of lost
+  changes would miss aborted records. A fix needs a second, committed checkpoint, and a mock that reports aborted transactions.
