@@ -79,6 +79,10 @@ every try, all of 30 seeds pass, so the profile does not show what that rule gai
   the script passed only with all three. They were not tried alone, apart from the first.
 - The first and the third of those rules took any silent neighbor for a lost zone. A leader that was cut from one follower, and whose worker then stalled,
   stayed healthy for 2.3 s beside a healthy majority. A neighbor now counts as down only if no answering one has a link to it, which cut that lag from 2.7 s to 1.1 s.
+- Stores got their hedge one interval (150 ms) after the members, also if those were known to be silent. A named feed starts with about six calls in sequence, so
+  its first checkpoint in `named_feed_two_hops_from_placement` took 2.6 to 3.3 s, against 1.7 to 2.6 s in release 0.4.0 (six runs each) and a limit of 3 s. Now the first
+  store is not delayed while a member is suspected, which alone gave 1.8 to 2.9 s. A store that suspects most members also hedges a feed request after 150 ms
+  instead of 400 ms. Together they give 1.2 to 2.1 s (twelve runs each). Members without a leader answer, so they are not suspected, and still get no bulk bytes.
 
 ## Not done
 

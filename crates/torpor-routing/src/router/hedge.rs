@@ -75,9 +75,12 @@ impl<N: Network> Router<N> {
         if !self.shared.nodes.is_in_store() {
             return primary.await;
         }
-        Hedges::new(self, request, SILENCE_TIMEOUT + HEDGE_INTERVAL, deadline)
-            .run_beside(primary)
-            .await
+        // A store that suspects most members has already waited for their silence.
+        let members = self.shared.nodes.list_nodes(NodeRole::Placement, 0);
+        let suspected_count = members.iter().filter(|member| self.is_suspected(**member)).count();
+        let is_cut_off = 2 * suspected_count > members.len();
+        let delay = if is_cut_off { HEDGE_INTERVAL } else { SILENCE_TIMEOUT + HEDGE_INTERVAL };
+        Hedges::new(self, request, delay, deadline).run_beside(primary).await
     }
 
     /// Returns a topology that may be stale. The hedges reach members that have replaced all known ones.
@@ -124,7 +127,11 @@ impl<'a, N: Network> Hedges<'a, N> {
             network.sleep_until(network.now() + self.delay).await;
             let members = self.router.shared.nodes.list_nodes(NodeRole::Placement, 0);
             self.silent_members.lock().extend(&members);
-            let stores = self.list_stores().into_iter().zip(2..);
+            // The first store waits one interval for the members' refusals, unless a member is
+            // already known to be silent.
+            let has_suspected_member = members.iter().any(|it| self.router.is_suspected(*it));
+            let first_index = if has_suspected_member { 1 } else { 2 };
+            let stores = self.list_stores().into_iter().zip(first_index..);
             let calls = (members.into_iter().map(|member| (member, NodeRole::Placement, 0)))
                 .chain(stores.map(|(store, index)| (store, NodeRole::Store, u32::ilog2(index))))
                 .map(|(node, role, step)| self.call_node(node, role, HEDGE_INTERVAL * step));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use torpor_proto::inspection::Inspection;
+use torpor_proto::named_feed::FeedRequest;
 use torpor_proto::placement::{NodeInfo, PlacementRequest};
 use torpor_proto::request::Request;
 use torpor_proto::{Error, NodeId};
@@ -235,6 +236,29 @@ fn late_topology_is_hedged_once_at_each_node_and_later_in_a_large_cluster() {
             assert!((1..=15).contains(&count_hedges()), "{} hedges", count_hedges());
         });
     }
+}
+
+/// The start of a named feed makes several such calls in sequence.
+#[test]
+fn first_store_hedge_is_not_delayed_while_the_members_are_suspected() {
+    run_test(0, 10, async |cluster| {
+        let gateway = cluster.get_gateway(NodeId(1));
+        let router = gateway.get_router();
+        cluster.lock().faults.frozen.extend(MEMBERS);
+        let request = PlacementRequest::Feed(FeedRequest::List);
+        let send_request =
+            |timeout| router.send_feed_request(&request, router.compute_deadline(timeout));
+        assert!(send_request(Duration::from_secs(2)).await.is_err());
+        cluster.lock().store_calls.clear();
+
+        // The hedges start after 150 ms, and their second step after 300 ms.
+        assert!(send_request(Duration::from_millis(250)).await.is_err());
+        let state = cluster.lock();
+        let store_hedges = state.store_calls.iter().filter(|(node, call)| {
+            !MEMBERS.contains(node) && matches!(call, Request::Placement(it) if **it == request)
+        });
+        assert_eq!(store_hedges.count(), 1, "{:?}", state.store_calls);
+    });
 }
 
 /// A joining member serves such a topology until it has received the directory.
