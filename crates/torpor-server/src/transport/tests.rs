@@ -251,7 +251,10 @@ async fn silent_connection_is_replaced_without_accumulating_sockets() {
 
 #[tokio::test]
 async fn silent_connection_without_new_frames_is_closed_and_needs_no_dial() {
-    let (first, _second, proxy) = start_proxied_pair(Duration::from_millis(120)).await;
+    let (mut first, second, proxy) = start_proxied_pair(Duration::from_millis(120)).await;
+    // The peer's handshake precedes this. If it arrived after the cut, it would count as an answer.
+    second.send_payload(1, "last");
+    assert_eq!(first.receive_payload().await, "last");
     proxy.cut_connections();
     first.send_payload(2, "lost");
     let link = first.transport.get_link(NodeId(2), Lane::Worker(0));
