@@ -113,7 +113,10 @@ fn range_safe_points_drop_the_history_of_other_keys_and_survive_a_restart() {
 /// A row that spans two files can keep one old version, which is too small for a sample.
 #[test]
 fn range_safe_points_leave_at_most_one_old_version_for_each_file() {
-    check_range_safe_points(MEMORY_BYTES, |file_count| file_count);
+    check_range_safe_points(MEMORY_BYTES, |file_count| {
+        assert!(file_count > 1, "the history has {file_count} files");
+        file_count
+    });
 }
 
 /// `get_max_survivor_count` maps the number of table files to that of the old versions that may remain.

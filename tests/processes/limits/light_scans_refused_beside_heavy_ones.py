@@ -9,6 +9,7 @@ from support import Cluster, build_put, finish, get_error_code
 from torpor.v1 import torpor_pb2 as pb
 
 BATCH_COUNT, HEAVY_CALL_COUNT, DURATION_S = 10, 500, 6
+REFUSAL_COUNTER = 'torpor_request_failures_total{code="overloaded"}'
 
 
 def write_rows(prefix, row_count):
@@ -41,6 +42,7 @@ with Cluster(memory="1GB") as cluster:
     options = pb.ReadOptions(at_ts=write_rows(b"light/", 20))
     for batch_index in range(BATCH_COUNT):
         write_rows(b"later/%02d" % batch_index, 10_000)
+    earlier_refusal_count = cluster.sum_store_counter(REFUSAL_COUNTER)
     heavy_codes, light_codes, end_time = Counter(), Counter(), time.time() + DURATION_S
     request = pb.ScanRequest(prefix=b"later/", limit=1, options=options)
     threading.Thread(target=send_heavy_scans, args=(request,), daemon=True).start()
@@ -48,7 +50,7 @@ with Cluster(memory="1GB") as cluster:
         light_codes[run_light_scan()] += 1
         time.sleep(0.05)
     # A refused scan waits for credit at its gateway, so the heavy client itself need not see an error.
-    refusal_count = cluster.sum_store_counter('torpor_request_failures_total{code="overloaded"}')
+    refusal_count = cluster.sum_store_counter(REFUSAL_COUNTER) - earlier_refusal_count
     finish(
         set(light_codes) != {"ok"} or not refusal_count,
         "stores that refuse scans, and no error for the light client",
