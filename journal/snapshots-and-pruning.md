@@ -27,6 +27,11 @@ a restore silently ended at the snapshot, and a new writer would have continued 
 with the snapshot alone is not enough. A reader now lists the marks after it has followed the head. In a pruned log whose end is below the mark or below a later segment, it restarts at a kept segment, and it fails if the
 end stays below the mark. That costs one listing, and one more for each shard of a pruned log. If the late end is above every segment and a new writer starts at it, the log has a gap, at which a restore fails.
 
+A second review found that this fix ignored the head of a pruned copy that lacks its last segment, which then restored without it. The later of the two ends now counts.
+
+**Open, by reading.** In a bucket, a late end inside the last segment passes the short check, since no segment starts above it. A writer that takes over at that moment
+starts there, so two segments overlap, and a restore reads those transactions twice. What it then writes was not examined. Verifying the end against the last segment needs a complete listing.
+
 ## Encryption
 
 The storage layer encrypts whole files, so chunks, segments and the manifest need no code of their own. Each file has its own key, from a

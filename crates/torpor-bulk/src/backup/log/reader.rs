@@ -84,7 +84,9 @@ impl ChangeLog {
         let start_ts = starts.filter(|it| *it <= max_start_ts).max().unwrap_or(self.start_ts);
         let name = self.get_segment_name(shard_index, start_ts);
         let segment = Segment::read(storage, &name).await?;
-        let end = self.follow_segments(storage, shard_index, segment).await?;
+        let chain_end = self.follow_segments(storage, shard_index, segment).await?;
+        // A head beyond the chain's end shows a missing segment, at which a reader must fail.
+        let end = if chain_end.timestamp >= end.timestamp { chain_end } else { end };
         let missing_name = self.get_segment_name(shard_index, end.timestamp);
         (end.timestamp >= pruned_ts)
             .then_some(end)
@@ -262,6 +264,22 @@ mod tests {
             remove_segment(24);
             assert!(late_end_ts > 25 || log.read_end(&storage).await.is_err());
         }
+    }
+
+    #[tokio::test]
+    async fn missing_last_segment_of_a_pruned_log_is_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = Storage::open(directory.path(), None).unwrap();
+        let log = ChangeLog::new(Timestamp(10), 1);
+        write_shard(&storage, log, 0, &[24, 30, 36]).await;
+        storage.write_durable_file(&format_mark_name(Timestamp(25))).await.unwrap();
+        let name = log.get_segment_name(0, Timestamp(30));
+        std::fs::remove_file(directory.path().join(&name)).unwrap();
+        let end_ts = log.read_end(&storage).await.unwrap().timestamp;
+        assert_eq!(end_ts, Timestamp(36));
+        let batches = log.read_changes(storage.clone(), Timestamp(25), end_ts).await.unwrap();
+        let error = batches.try_collect::<Vec<_>>().await.err().unwrap();
+        assert!(error.to_string().ends_with(&name), "{error:#}");
     }
 
     #[tokio::test]
