@@ -92,7 +92,7 @@ pub struct LoadProgress {
     pub total_bytes: u64,
     /// The store keeps repeating the failed step.
     pub failure: Option<LoadFailure>,
-    /// How often that step has failed.
+    /// How many failures of any step the store had counted at that one.
     pub failure_count: u64,
 }
 

@@ -50,8 +50,24 @@ struct LoadingStore<'a> {
 struct LoadState {
     loaded_bytes: u64,
     total_bytes: u64,
-    /// By the ID of each step that is being repeated: its latest failure, and their count.
+    failure_count: u64,
+    /// By the ID of each step that is being repeated: its latest failure, and `failure_count` at that one.
     failures: BTreeMap<u64, (LoadFailure, u64)>,
+}
+
+impl LoadState {
+    fn record_failure(&mut self, step_id: u64, failure: LoadFailure) {
+        self.failure_count += 1;
+        self.failures.insert(step_id, (failure, self.failure_count));
+    }
+
+    /// Reports the latest failure, since a step that waits in a nested step does not fail again.
+    fn get_progress(&self) -> LoadProgress {
+        let Self { loaded_bytes, total_bytes, ref failures, .. } = *self;
+        let (failure, count) =
+            failures.values().max_by_key(|it| (!it.0.is_transient, it.1)).cloned().unzip();
+        LoadProgress { loaded_bytes, total_bytes, failure, failure_count: count.unwrap_or(0) }
+    }
 }
 
 /// Blocks until each of `regions`, which are in key order, has a durable replica with its rows from `source`.
@@ -106,12 +122,7 @@ impl LoadingStore<'_> {
     fn update_state(&self, update: impl FnOnce(&mut LoadState)) {
         let mut state = self.state.lock();
         update(&mut state);
-        let LoadState { loaded_bytes, total_bytes, ref failures } = *state;
-        let (failure, count) =
-            failures.values().min_by_key(|it| it.0.is_transient).cloned().unzip();
-        let progress =
-            LoadProgress { loaded_bytes, total_bytes, failure, failure_count: count.unwrap_or(0) };
-        self.process.update_phase(StartupPhase::LoadingBackup(progress));
+        self.process.update_phase(StartupPhase::LoadingBackup(state.get_progress()));
     }
 }
 
@@ -165,16 +176,31 @@ impl RestoreTarget for LoadingStore<'_> {
     }
 
     fn repeat_step(&self, step: &mut dyn FnMut() -> Result<(), LoadFailure>) {
-        let (mut step_id, mut failure_count, start_time) = (None, 0, Instant::now());
+        let (mut step_id, start_time) = (None, Instant::now());
         while let Err(failure) = step() {
             tracing::error!(failure.cause, "cannot load the backup; the step will be repeated");
             let step_id = *step_id.get_or_insert_with(|| self.next_step_id.fetch_add(1, Relaxed));
-            failure_count += 1;
-            self.update_state(|state| _ = state.failures.insert(step_id, (failure, failure_count)));
+            self.update_state(|state| state.record_failure(step_id, failure));
             thread::sleep(start_time.elapsed().clamp(LOG_INTERVAL / 10, LOG_INTERVAL));
         }
         if let Some(step_id) = step_id {
             self.update_state(|state| _ = state.failures.remove(&step_id));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_failure_of_a_nested_step_raises_the_reported_count() {
+        let mut state = LoadState::default();
+        let counts = [0, 1, 1].map(|step_id| {
+            let failure = LoadFailure { is_transient: false, cause: "the disk is full".into() };
+            state.record_failure(step_id, failure);
+            state.get_progress().failure_count
+        });
+        assert_eq!(counts, [1, 2, 3]);
     }
 }
