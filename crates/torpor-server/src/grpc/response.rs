@@ -187,7 +187,9 @@ async fn wait_for_eviction(
     memory: &MemoryAccount,
     is_batch: bool,
 ) -> Error {
-    tokio::time::sleep(STALL_TIMEOUT).await;
+    // `Batch` streams end first. All budgets share one total, so that can end the scarcity for the other calls.
+    let extra_poll_count = if is_batch { 0 } else { 4 };
+    tokio::time::sleep(STALL_TIMEOUT + extra_poll_count * SCARCITY_POLL_INTERVAL).await;
     loop {
         let is_scarce = memory.watch_scarcity();
         tokio::time::sleep(SCARCITY_POLL_INTERVAL).await;
