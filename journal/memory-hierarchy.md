@@ -31,7 +31,7 @@ consumers no longer fill the budget of the calls.
   shortage makes feeds release what they can read again. A call is ended only for its own budget, or if that holds a third of the
   total and is not the feeds'. That this was the cause is a guess: those runs had one core, where the script also failed without the
   hierarchy. On two or more cores it passed seven times.
-- That script later failed once in four runs of the whole suite, and in none of ten runs alone. Paused `Batch` streams and `Feed` calls were both ended after 10 s, so
+- That script later failed once in four runs of the whole suite, and in none of 20 runs alone. Paused `Batch` streams and `Feed` calls were both ended after 10 s, so
   their order was [a race](bugs/paused-call-keeps-large-transaction.md#open). Other calls now get 2 s longer than `Batch` streams. The failure was not reproduced, so this is not shown to be its cause.
 - **The fixed cost of open calls was under the parent of rule 2.** Watches at their documented limit then left no room for their own
   calls. It is a leaf of the total, so thousands of open calls beside the largest ranges can still keep out the largest message.
