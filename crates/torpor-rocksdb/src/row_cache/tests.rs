@@ -46,15 +46,20 @@ fn rows_that_are_used_once_do_not_evict_rows_that_are_used_again() {
             write_version(cache, &index.to_be_bytes(), &create_version(index, 300), true)
         },
     ];
-    for use_key in uses {
+    let measure_hit_count = |use_key: fn(&RowCache, u64)| {
         let cache = RowCache::new(CACHE_BYTES, Timestamp(1));
         let count_hits = || (0..200_u32).filter(|it| read_key(&cache, &it.to_be_bytes())).count();
         (2..2000).for_each(|index| use_key(&cache, index));
         assert_eq!(count_hits(), 0);
         count_hits();
         (2000..20_000).for_each(|index| use_key(&cache, index));
-        let hit_count = count_hits();
-        assert!(hit_count >= 190, "hit_count is {hit_count}");
+        count_hits()
+    };
+    for use_key in uses {
+        // Each cache has its own random hash function, which decides the collisions.
+        let mut hit_counts = [use_key; 5].map(measure_hit_count);
+        hit_counts.sort_unstable();
+        assert!(hit_counts[2] >= 190, "the median of the hit counts {hit_counts:?} is too low");
     }
 }
 
